@@ -27,6 +27,15 @@ public interface KeyedFunction<K, T, R> {
   default void processCheckpoint(KeyedContext<K, R> context) {}
 
   /**
+   * Emits what an output lacks if the job has started with state, as from a savepoint: usually the
+   * key's upsert rows. It is called exactly once for each key that has had a value, list or map
+   * entry ever since that start, and at most once for any other. The calls are spread over
+   * checkpoints, between records, so it sees the key's current state. Until the last one, commit
+   * records are not complete and no entry of a time map expires.
+   */
+  default void processSavedKey(KeyedContext<K, R> context) {}
+
+  /**
    * Returns whether {@link #processCheckpoint} only reads state and emits rows for output streams.
    * The task then takes input between the callbacks instead of pausing for all of them; each still
    * sees its key as of the checkpoint. A callback that breaks this promise fails the job.

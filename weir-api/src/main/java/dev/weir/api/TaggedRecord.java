@@ -3,6 +3,7 @@ package dev.weir.api;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.api.internal.FunctionWrapper;
 
 /** A record of either input of a {@link TwoInputFunction}, so that both fit in one stream. */
 sealed interface TaggedRecord<A, B> {
@@ -42,7 +43,7 @@ sealed interface TaggedRecord<A, B> {
 
   static <K, A, B, R> KeyedFunction<K, TaggedRecord<A, B>, R> adaptFunction(
       TwoInputFunction<K, A, B, R> function) {
-    return new KeyedFunction<>() {
+    class Adapter implements KeyedFunction<K, TaggedRecord<A, B>, R>, FunctionWrapper {
       @Override
       public void processRecord(TaggedRecord<A, B> record, KeyedContext<K, R> context) {
         switch (record) {
@@ -62,9 +63,20 @@ sealed interface TaggedRecord<A, B> {
       }
 
       @Override
+      public void processSavedKey(KeyedContext<K, R> context) {
+        function.processSavedKey(context);
+      }
+
+      @Override
+      public Object getDelegate() {
+        return function;
+      }
+
+      @Override
       public boolean isCheckpointCallbackReadOnly() {
         return function.isCheckpointCallbackReadOnly();
       }
-    };
+    }
+    return new Adapter();
   }
 }

@@ -15,6 +15,9 @@ public interface TwoInputFunction<K, A, B, R> {
   /** See {@link KeyedFunction#processCheckpoint}. */
   default void processCheckpoint(KeyedContext<K, R> context) {}
 
+  /** See {@link KeyedFunction#processSavedKey}. */
+  default void processSavedKey(KeyedContext<K, R> context) {}
+
   /** See {@link KeyedFunction#isCheckpointCallbackReadOnly}. */
   default boolean isCheckpointCallbackReadOnly() {
     return false;

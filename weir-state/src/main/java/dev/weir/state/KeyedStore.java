@@ -38,6 +38,15 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
 
   <K> K decodeSelectedKey(Codec<K> codec);
 
+  /** Returns whether the selected key has a value or a map entry. */
+  boolean hasSelectedState();
+
+  /**
+   * Starts to list the first keys of {@code range} that have a value or a map entry in the last
+   * restored or uploaded snapshot.
+   */
+  CompletableFuture<KeyPage> listSavedKeys(HashRange range);
+
   /**
    * Returns the remote reads that the selected key's own state and the {@code prefetchValue} calls
    * since its selection need, or null if there are none. Once the future completes, even
@@ -91,6 +100,9 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
 
   /** Lets retention drop entries. All timers up to {@code watermark} have fired. */
   void advanceWatermark(long watermark);
+
+  /** Makes the next snapshots keep the entries that retention would drop, or drop them again. */
+  void setExpirySuspended(boolean isSuspended);
 
   /** Evicts some rows if the memory budget is full. */
   void reclaimMemory();

@@ -70,6 +70,54 @@ class VerifyCommandTest {
   }
 
   @Test
+  void acceptsEachSavedBillOnceUpToTheCompleteCommit() throws IOException {
+    writeSuccessorCommit(4, false);
+    writeSuccessorCommit(5, true);
+    writeSuccessorCommit(6, true);
+    assertFailure("first in checkpoint 5", "missing:    billing meter_id=7");
+
+    writeFile("output/checkpoint-000000000004/billing/0.jsonl", formatBillingRow(0, 1));
+    assertFailure("first in checkpoint 4", "unexpected: billing meter_id=7");
+
+    writeFile("output/checkpoint-000000000004/billing/0.jsonl", formatBillingRow(30, 2));
+    assertThat(verifyOutput().exitCode()).isZero();
+
+    for (int checkpoint : List.of(6, 5)) {
+      writeFile(
+          "output/checkpoint-%012d/billing/0.jsonl".formatted(checkpoint), formatBillingRow(30, 2));
+      assertFailure("first in checkpoint " + checkpoint, "unexpected: billing meter_id=7");
+    }
+  }
+
+  @Test
+  void requiresTheBillsOfAHistoryInACompleteOutputOnly() throws IOException {
+    Object[] arguments = {
+      "--input",
+      directory.resolve("empty.jsonl"),
+      "--output",
+      directory.resolve("aged"),
+      "--history",
+      "generate://?meters=3&rounds=2&partitions=1"
+    };
+    writeFile("empty.jsonl");
+    for (String field : List.of("", ",\"complete\":false", ",\"complete\":true")) {
+      writeFile(
+          "aged/checkpoint-000000000001/commit.json",
+          "{\"checkpoint\":1,\"offsets\":{\"0\":0},\"finished\":[]%s}".formatted(field));
+      assertThat(CommandResult.runCommand(new VerifyCommand(), arguments).output())
+          .contains(field.endsWith("true") ? "missing:    billing" : "OK commits=1");
+    }
+  }
+
+  /** Appends a commit of a job that has started from checkpoint 3. */
+  private void writeSuccessorCommit(int checkpoint, boolean isComplete) throws IOException {
+    writeFile(
+        "output/checkpoint-%012d/commit.json".formatted(checkpoint),
+        "{\"checkpoint\":%d,\"offsets\":{\"0\":3,\"1\":1},\"finished\":[0,1],\"job_id\":\"next\",\"complete\":%b}"
+            .formatted(checkpoint, isComplete));
+  }
+
+  @Test
   void rejectsRepeatedRow() throws IOException {
     writeFile("output/checkpoint-000000000001/billing/1.jsonl", formatBillingRow(0, 1));
     assertFailure("unexpected: billing meter_id=7");

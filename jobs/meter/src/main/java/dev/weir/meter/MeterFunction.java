@@ -101,6 +101,19 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   }
 
   @Override
+  public void processSavedKey(KeyedContext<Long, FeederEnergy> context) {
+    BillingTotals latest = getState().billing();
+    if (latest.readingCount() > 0)
+      context.emitRecord(BillingRow.TAG, latest.createRow(context.getKey()));
+    for (int index = latest.periodIndex() - 1; index >= 0; index--) {
+      long archiveTime = BillingPeriod.fromIndex(index).archiveTime();
+      if (earlierPeriods.hasExpired(archiveTime)) break;
+      BillingTotals earlier = earlierPeriods.getValue(archiveTime);
+      if (earlier != null) context.emitRecord(BillingRow.TAG, earlier.createRow(context.getKey()));
+    }
+  }
+
+  @Override
   public boolean isCheckpointCallbackReadOnly() {
     return true;
   }

@@ -17,7 +17,9 @@ import dev.weir.servers.PostgresServer;
 import dev.weir.systemtests.meter.MeterCommands.Result;
 import dev.weir.systemtests.meter.MeterCommands.WeirProcess;
 import dev.weir.tools.LagCommand;
+import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.KafkaLocation;
+import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.RowStream;
 import dev.weir.tools.load.History;
@@ -332,14 +334,14 @@ class MeterEndToEndTest {
     verifyOutput(flags);
   }
 
+  /** The bills of January get no further reading, and need more than one checkpoint. */
   @Test
-  void agedStateContinuesOnKafka() throws Exception {
+  void agedStateContinuesInEachSink() throws Exception {
     String history =
-        "generate://?meters=2000&rounds=300&partitions=4&skew=0.3&start=2027-01-30T00:00:00Z";
+        "generate://?meters=5000&rounds=200&partitions=4&skew=0.3&start=2027-01-30T00:00:00Z";
     String cluster = "--cluster=" + directory.resolve("cluster");
     String limit = "--feeder-limit-w=200000";
-    List<Object> flags =
-        List.of("--input", resolveTopic("aged"), "--output", resolveTopic("aged-output"), limit);
+    List<Object> flags = List.of("--input", resolveTopic("aged"), limit);
     generateLoad(
         "--output",
         resolveTopic("aged"),
@@ -347,8 +349,11 @@ class MeterEndToEndTest {
         history,
         "--rounds=70",
         "--dirty=0.02",
-        "--late=0.1");
-    try (var _ = startCluster(2)) {
+        "--late=0.02");
+    Map<String, String> environment = Map.of("PGPASSFILE", directory.resolve("pgpass").toString());
+    try (PostgresServer postgres = PostgresServer.start();
+        var _ = startCluster(2, environment)) {
+      Files.writeString(directory.resolve("pgpass"), "*:*:*:*:" + postgres.getPassword());
       Path commitFile = directory.resolve("commit.json");
       try (WeirProcess aging =
           startWeir(
@@ -371,21 +376,40 @@ class MeterEndToEndTest {
       }
       String savepoint =
           runWeir("stop", "history", cluster).output().replaceFirst("(?s).*(history:\\d+).*", "$1");
-      runWeir(
-              "submit",
-              "meter",
-              cluster,
-              flags,
-              "--from-savepoint",
-              savepoint,
-              "--replace-input",
-              "--parallelism=5",
-              "--bounded",
-              "--wait")
-          .assertSuccess();
+      List<String> outputs =
+          List.of(
+              resolveTopic("aged-output"),
+              directory.resolve("output").toString(),
+              "postgresql://%s@127.0.0.1:%d/postgres"
+                  .formatted(postgres.getUser(), postgres.getPort()));
+      for (String output : outputs) {
+        runWeir(
+                "submit",
+                "meter",
+                cluster,
+                "--name=aged" + outputs.indexOf(output),
+                flags,
+                "--output",
+                output,
+                "--from-savepoint",
+                savepoint,
+                "--replace-input",
+                "--parallelism=5",
+                "--bounded",
+                "--wait")
+            .assertSuccess();
+        try (WeirProcess verifier =
+            startWeirWithEnvironment(
+                environment, "verify", flags, "--output", output, "--history", history)) {
+          verifier.waitForExit().assertSuccess();
+        }
+      }
     }
 
-    verifyOutput(flags, "--history", history);
+    assertThat(OutputReader.openOutput(resolveTopic("aged-output"), null).readCommits())
+        .extracting(Commit::isComplete)
+        .startsWith(false)
+        .endsWith(true);
   }
 
   /** Each parallelism closes windows, and revises windows that the earlier ones have archived. */
@@ -450,9 +474,22 @@ class MeterEndToEndTest {
 
   /** Starts a cluster in the subdirectory {@code cluster}. Closing the result stops it. */
   private AutoCloseable startCluster(int workerCount) throws Exception {
+    return startCluster(workerCount, Map.of());
+  }
+
+  private AutoCloseable startCluster(int workerCount, Map<String, String> environment)
+      throws Exception {
     String directoryFlag = "--directory=" + directory.resolve("cluster");
-    runWeir("cluster", "start", directoryFlag, "--workers=" + workerCount, "--worker-memory=1g")
-        .assertSuccess();
+    try (WeirProcess start =
+        startWeirWithEnvironment(
+            environment,
+            "cluster",
+            "start",
+            directoryFlag,
+            "--workers=" + workerCount,
+            "--worker-memory=1g")) {
+      start.waitForExit().assertSuccess();
+    }
     return () -> runWeir("cluster", "stop", directoryFlag).assertSuccess();
   }
 

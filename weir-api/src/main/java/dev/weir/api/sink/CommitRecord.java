@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     source, and {@code SOURCE/PARTITION} for others
  * @param startOffsets the offset at which the job started to read each partition, unless it is 0
  * @param finished the partitions of the first source that were read to their end
+ * @param isComplete false until the output has the rows of all state that the job started with;
+ *     null in a checkpoint that was saved without it
  */
 public record CommitRecord(
     long checkpoint,
@@ -23,7 +25,19 @@ public record CommitRecord(
     List<Integer> finished,
     String jobId,
     @Nullable String checkpointId,
-    long epoch) {
+    long epoch,
+    @Nullable Boolean isComplete) {
+  /** Creates the record of a checkpoint that was saved without {@link #isComplete}. */
+  public CommitRecord(
+      long checkpoint,
+      Map<String, Long> offsets,
+      Map<String, Long> startOffsets,
+      List<Integer> finished,
+      String jobId,
+      @Nullable String checkpointId,
+      long epoch) {
+    this(checkpoint, offsets, startOffsets, finished, jobId, checkpointId, epoch, null);
+  }
 
   /** Creates the record of a job that has read each partition from offset 0. */
   public CommitRecord(

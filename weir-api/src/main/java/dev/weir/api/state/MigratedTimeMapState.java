@@ -25,4 +25,9 @@ record MigratedTimeMapState<S, V>(
     current.prefetchValue(time);
     saved.prefetchValue(time);
   }
+
+  @Override
+  public boolean hasExpired(long time) {
+    return current.hasExpired(time) && saved.hasExpired(time);
+  }
 }

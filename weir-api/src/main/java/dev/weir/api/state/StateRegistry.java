@@ -85,8 +85,8 @@ public interface StateRegistry {
   }
 
   /**
-   * Runs {@code migration} before each record and timer, with its key selected. It may read and
-   * write the key's states, and must do nothing for a key that it has migrated.
+   * Runs {@code migration} before each record, timer and saved key, with its key selected. It may
+   * read and write the key's states, and must do nothing for a key that it has migrated.
    */
   default void addKeyMigration(Runnable migration) {}
 

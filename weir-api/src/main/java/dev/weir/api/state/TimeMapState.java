@@ -15,4 +15,12 @@ public interface TimeMapState<V> {
 
   /** Announces a read of {@code time}; see {@link dev.weir.api.KeyedFunction#prefetchState}. */
   void prefetchValue(long time);
+
+  /**
+   * Returns whether all entries up to {@code time} are gone, which ends a search back through time.
+   * That may be later than the retention requires.
+   */
+  default boolean hasExpired(long time) {
+    return false;
+  }
 }

@@ -49,6 +49,7 @@ public final class CommitRecordJson {
       generator.writeEndArray();
       if (!commit.startOffsets().isEmpty())
         writeOffsets(generator, "start_offsets", commit.startOffsets());
+      if (commit.isComplete() != null) generator.writeBooleanField("complete", commit.isComplete());
       generator.writeStringField("job_id", commit.jobId());
       if (commit.checkpointId() != null)
         generator.writeStringField("checkpoint_id", commit.checkpointId());
@@ -95,6 +96,7 @@ public final class CommitRecordJson {
     String jobId = null;
     String checkpointId = null;
     Long epoch = null;
+    Boolean isComplete = null;
     Long formatVersion = null;
     expectNextToken(parser, JsonToken.START_OBJECT);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -103,6 +105,7 @@ public final class CommitRecordJson {
         case "offsets" -> offsets = parseOffsets(parser);
         case "start_offsets" -> startOffsets = parseOffsets(parser);
         case "finished" -> finished = parseFinished(parser);
+        case "complete" -> isComplete = parseBoolean(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
         case "job_id" -> jobId = parseString(parser);
@@ -126,7 +129,8 @@ public final class CommitRecordJson {
         requireField(parser, "finished", finished),
         requireField(parser, "job_id", jobId),
         checkpointId,
-        requireField(parser, "epoch", epoch));
+        requireField(parser, "epoch", epoch),
+        isComplete);
   }
 
   private static Map<String, Long> parseOffsets(JsonParser parser) throws IOException {
@@ -151,6 +155,11 @@ public final class CommitRecordJson {
   private static String parseString(JsonParser parser) throws IOException {
     expectNextToken(parser, JsonToken.VALUE_STRING);
     return parser.getText();
+  }
+
+  private static boolean parseBoolean(JsonParser parser) throws IOException {
+    parser.nextToken();
+    return parser.getBooleanValue();
   }
 
   private static long parseLong(JsonParser parser) throws IOException {

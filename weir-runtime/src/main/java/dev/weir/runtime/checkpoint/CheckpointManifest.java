@@ -2,7 +2,9 @@ package dev.weir.runtime.checkpoint;
 
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.state.HashRange;
 import dev.weir.state.StateHandle;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ public record CheckpointManifest(
     List<StagedPart> output,
     List<ReplacedSource> replacedSources) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 5, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 6, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public CheckpointManifest {
     replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
@@ -51,15 +53,40 @@ public record CheckpointManifest(
   }
 
   /**
-   * Returns whether all streams have ended, and all timers have fired, which none does while tables
-   * are loaded. A table does not keep a job running.
+   * Returns whether all streams have ended, no saved key is pending, and all timers have fired,
+   * which none does while tables are loaded. A table does not keep a job running.
    */
   public boolean isInputFinished() {
     return sources.stream()
             .filter(source -> !source.isTable())
             .flatMap(source -> source.listPositions().stream())
             .allMatch(PartitionPosition::isFinished)
-        && operators.stream().allMatch(operator -> operator.watermark() == Long.MAX_VALUE);
+        && operators.stream().allMatch(operator -> operator.watermark() == Long.MAX_VALUE)
+        && !hasPendingKeys();
+  }
+
+  public boolean hasPendingKeys() {
+    return operators.stream().anyMatch(operator -> !operator.getPendingKeys().isEmpty());
+  }
+
+  /**
+   * Returns this manifest as the tasks of {@code job} restore it. All state is pending that the job
+   * had before its first checkpoint, or that it may have had, if a release without scans started it
+   * from a savepoint.
+   */
+  public CheckpointManifest resolvePendingKeys(JobRecord job) {
+    CheckpointLog log = job.checkpoints();
+    boolean isNewOutput = log.published() == null && log.unpublished().isEmpty();
+    List<OperatorSnapshot> resolved = new ArrayList<>();
+    for (OperatorSnapshot operator : operators) {
+      boolean isPending = isNewOutput || (operator.pendingKeys() == null && job.origin() != null);
+      resolved.add(
+          isPending && !operator.handles().isEmpty()
+              ? operator.withPendingKeys(List.of(HashRange.ALL))
+              : operator);
+    }
+    return new CheckpointManifest(
+        jobId, checkpoint, checkpointId, shape, sources, resolved, output, replacedSources);
   }
 
   public Stream<PartitionPosition> streamPositions() {
@@ -90,7 +117,15 @@ public record CheckpointManifest(
             .filter(PartitionPosition::isFinished)
             .map(PartitionPosition::partition)
             .toList();
+    boolean predatesScans = operators.stream().anyMatch(operator -> operator.pendingKeys() == null);
     return new CommitRecord(
-        checkpoint, offsets, startOffsets, finished, jobId, checkpointId, epoch);
+        checkpoint,
+        offsets,
+        startOffsets,
+        finished,
+        jobId,
+        checkpointId,
+        epoch,
+        predatesScans ? null : !hasPendingKeys());
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.state.HashRange;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.StateHandle;
 import java.util.List;
@@ -11,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param latestInputTime the latest watermark or timer that the function's records have had, up to
  *     which its timers may register successors after the end of the input; null before manifest
  *     version 5
+ * @param pendingKeys the keys that still need {@link dev.weir.api.KeyedFunction#processSavedKey};
+ *     null before manifest version 6
  */
 public record OperatorSnapshot(
-    String name, long watermark, List<StateHandle> handles, @Nullable Long latestInputTime) {
+    String name,
+    long watermark,
+    List<StateHandle> handles,
+    @Nullable Long latestInputTime,
+    @Nullable List<HashRange> pendingKeys) {
   public OperatorSnapshot(String name, long watermark, List<StateHandle> handles) {
-    this(name, watermark, handles, null);
+    this(name, watermark, handles, null, List.of());
   }
 
   public long getLatestInputTime() {
@@ -23,7 +30,15 @@ public record OperatorSnapshot(
   }
 
   public OperatorSnapshot withHandles(List<StateHandle> newHandles) {
-    return new OperatorSnapshot(name, watermark, newHandles, latestInputTime);
+    return new OperatorSnapshot(name, watermark, newHandles, latestInputTime, pendingKeys);
+  }
+
+  public List<HashRange> getPendingKeys() {
+    return pendingKeys == null ? List.of() : pendingKeys;
+  }
+
+  public OperatorSnapshot withPendingKeys(List<HashRange> newKeys) {
+    return new OperatorSnapshot(name, watermark, handles, latestInputTime, newKeys);
   }
 
   public List<StateHandle> findHandles(KeyGroupRange keyGroups) {

@@ -157,9 +157,15 @@ public sealed interface Command {
 
   /**
    * Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. If
-   * {@code isLast}, the sources read nothing after the barrier.
+   * {@code isLast}, the sources read nothing after the barrier. If {@code isScanComplete}, the
+   * saved checkpoint has no pending keys.
    */
-  record Trigger(AttemptId attempt, long checkpoint, long publishedCheckpoint, boolean isLast)
+  record Trigger(
+      AttemptId attempt,
+      long checkpoint,
+      long publishedCheckpoint,
+      boolean isLast,
+      boolean isScanComplete)
       implements AttemptCommand {}
 
   /**

@@ -21,6 +21,7 @@ public final class IntakeGate {
   private volatile long triggerNanos;
   private volatile long triggeredCheckpoint;
   private volatile long lastCheckpoint = Long.MAX_VALUE;
+  private volatile boolean isScanComplete;
 
   public IntakeGate(long stagedLimitBytes, Runnable requestListener) {
     this.stagedLimitBytes = stagedLimitBytes;
@@ -45,6 +46,15 @@ public final class IntakeGate {
   /** Returns whether the input ahead of the barrier of {@code checkpoint} is the next attempt's. */
   public boolean isAfterLastCheckpoint(long checkpoint) {
     return checkpoint > lastCheckpoint;
+  }
+
+  /** Records that a saved checkpoint has no pending keys in any task. */
+  public void recordScanComplete() {
+    isScanComplete = true;
+  }
+
+  public boolean isScanComplete() {
+    return isScanComplete;
   }
 
   public long getRequestedCheckpoint() {

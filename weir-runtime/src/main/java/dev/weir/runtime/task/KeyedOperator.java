@@ -176,6 +176,17 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
   }
 
+  /** Calls {@link KeyedFunction#processSavedKey} for the selected key, if it still has state. */
+  void processSavedKey() {
+    runDueCallback();
+    if (!store.hasSelectedState()) return;
+    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, jobWatermark);
+    store.migrateSelectedKey();
+    function.processSavedKey(this);
+    latch.checkNoFailure();
+    meter.countCall();
+  }
+
   /**
    * Returns whether a callback has registered a timer after the end of the input, since the last
    * call.

@@ -1,6 +1,7 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.FunctionWrapper;
 import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.exchange.BatchReader;
@@ -11,8 +12,11 @@ import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.task.table.TaskTables;
+import dev.weir.state.HashRange;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private record FrozenSnapshot(
       long checkpoint,
       long watermark,
+      List<HashRange> pendingKeys,
       long alignmentMillis,
       long alignedNanos,
       long frozenNanos,
@@ -51,6 +56,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
   private final PendingCredits credits = new PendingCredits(getNanos());
   private final KeyedOperator<K, T, R> operator;
+  private final SavedKeyScan savedKeys;
   private Phase phase = Phase.POLLING;
   private @Nullable Batch batch;
   private @Nullable Progress progress;
@@ -80,6 +86,17 @@ public final class KeyedTask<K, T, R> extends Task {
             environment.spills().getBudget(),
             () -> position.isBehindBarrier ? checkpoint - 1 : checkpoint);
     if (operator.function instanceof TableRuntime.Client client) client.bindRuntime(tables);
+    savedKeys =
+        new SavedKeyScan(
+            FunctionWrapper.processesSavedKeys(operator.function)
+                ? restored.getPendingKeys()
+                : List.of(),
+            KeyGroups.getRange(task, environment.layout().placement().getParallelism()),
+            store,
+            operator::processSavedKey,
+            environment.gate(),
+            this::getNanos,
+            this::wakeUp);
   }
 
   @Override
@@ -104,7 +121,7 @@ public final class KeyedTask<K, T, R> extends Task {
     if (processLoadedKey()) return true;
     if (canSkipWatermark()) phase = Phase.POLLING;
     return switch (phase) {
-      case POLLING -> pollInput();
+      case POLLING -> scanSavedKeys() || pollInput();
       case PROCESSING_BATCH -> !deferred.isFull() && processBatch(Objects.requireNonNull(batch));
       case FIRING_TIMERS ->
           deferred.canFireTimers() && fireTimers(Objects.requireNonNull(progress));
@@ -133,6 +150,10 @@ public final class KeyedTask<K, T, R> extends Task {
         && !deferred.isEmpty()
         && !Objects.requireNonNull(progress).isBarrier()
         && environment.gate().isTriggered(checkpoint);
+  }
+
+  private boolean scanSavedKeys() {
+    return !tables.isLoading() && savedKeys.runStep(checkpoint, !inbox.isEmpty());
   }
 
   private boolean pollInput() {
@@ -194,6 +215,7 @@ public final class KeyedTask<K, T, R> extends Task {
     }
     long watermark = operator.getJobWatermark();
     chain.sendProgress(checkpoint, watermark, Pace.NO_BACKLOG);
+    List<HashRange> pendingKeys = savedKeys.beginSnapshot();
     operator.beginSnapshot(checkpoint);
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOT_FROZEN);
     String channel =
@@ -206,6 +228,7 @@ public final class KeyedTask<K, T, R> extends Task {
         new FrozenSnapshot(
             checkpoint++,
             watermark,
+            pendingKeys,
             environment.gate().getMillisSinceTrigger(alignedNanos),
             alignedNanos,
             getNanos(),
@@ -224,6 +247,7 @@ public final class KeyedTask<K, T, R> extends Task {
         new TaskSnapshot.KeyedState(
             current.watermark(),
             operator.chainGuard.getLatestInputTime(),
+            current.pendingKeys(),
             spiller.shareSnapshot(snapshot)),
         new CheckpointTimings(
             0,

@@ -106,6 +106,11 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     public void prefetchValue(long time) {
       latch.runCall(() -> state.prefetchValue(time));
     }
+
+    @Override
+    public boolean hasExpired(long time) {
+      return state.hasExpired(time);
+    }
   }
 
   private record LatchedMap<K, V>(MapState<K, V> state, FailureLatch latch, IterationGuard guard)

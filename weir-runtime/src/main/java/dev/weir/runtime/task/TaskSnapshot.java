@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.staging.TaskOutput;
+import dev.weir.state.HashRange;
 import dev.weir.state.PendingSnapshot;
 import java.util.List;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ public record TaskSnapshot(
       implements State {}
 
   /** The frozen store of a keyed task. */
-  public record KeyedState(long watermark, long latestInputTime, PendingSnapshot snapshot)
+  public record KeyedState(
+      long watermark, long latestInputTime, List<HashRange> pendingKeys, PendingSnapshot snapshot)
       implements State {}
 }

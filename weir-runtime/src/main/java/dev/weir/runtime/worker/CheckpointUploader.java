@@ -212,7 +212,8 @@ final class CheckpointUploader {
             part.stageName(),
             part.state().watermark(),
             List.of(handle),
-            part.state().latestInputTime()));
+            part.state().latestInputTime(),
+            part.state().pendingKeys()));
     referencedNames.addAll(part.state().snapshot().listReferencedObjects());
   }
 

@@ -227,7 +227,8 @@ final class SavedClocks {
     if (!hasOnlyFirstRecords || plan.listUpstreamSources(name).isEmpty()) return saved;
     return saved == null
         ? new OperatorSnapshot(name, Long.MIN_VALUE, List.of())
-        : new OperatorSnapshot(name, Long.MIN_VALUE, saved.handles(), saved.latestInputTime());
+        : new OperatorSnapshot(
+            name, Long.MIN_VALUE, saved.handles(), saved.latestInputTime(), saved.pendingKeys());
   }
 
   /** Returns the state of a partition of {@code node} that the checkpoint does not continue. */

@@ -344,6 +344,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             tasks.getExpectedCount(),
             this::sendReport);
     if (trigger.isLast()) gate.recordLastCheckpoint(trigger.checkpoint());
+    if (trigger.isScanComplete()) gate.recordScanComplete();
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
   }

@@ -214,6 +214,10 @@ final class KeySelection {
     return 0;
   }
 
+  boolean hasValue() {
+    return tree.hasValue(getRow());
+  }
+
   boolean hasSlot(int slotId) {
     return findSlot(slotId) != 0;
   }

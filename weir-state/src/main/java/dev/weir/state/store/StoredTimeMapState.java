@@ -54,7 +54,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
 
   @Override
   public @Nullable V getValue(long time) {
-    if (StateDescriptor.isExpired(time, expiredTime)) return null;
+    if (hasExpired(time)) return null;
     long address = findRowAddress(time);
     if (address == 0) {
       RunLookup entry = coldReader.findEntry(treeId, entryKey, true);
@@ -75,13 +75,18 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     selection.limitChanges();
   }
 
+  @Override
+  public boolean hasExpired(long time) {
+    return StateDescriptor.isExpired(time, expiredTime);
+  }
+
   private void writeEntry(int row, EntryKey key, byte[] value, int offset, int length) {
     activeTable.setDirty(activeTable.writeRow(row, key, value, offset, length));
   }
 
   @Override
   public void prefetchValue(long time) {
-    if (StateDescriptor.isExpired(time, expiredTime) || findRowAddress(time) != 0) return;
+    if (hasExpired(time) || findRowAddress(time) != 0) return;
     RunLookup entry = coldReader.findEntry(treeId, entryKey, false);
     if (entry != null && entry.hasReadBlock()) {
       activeTable.writeRow(NO_ROW, entryKey, entry.getValue(), 0, entry.getValueLength());

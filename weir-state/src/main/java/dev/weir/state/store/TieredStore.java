@@ -4,6 +4,8 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import dev.weir.state.HashRange;
+import dev.weir.state.KeyPage;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import dev.weir.state.SpillHandler;
@@ -80,6 +82,7 @@ public final class TieredStore implements KeyedStore {
   private @Nullable Runnable keyMigration;
   private int sequence;
   private long watermark = Long.MIN_VALUE;
+  private boolean isExpirySuspended;
   private long reportedChangedBytes;
   private boolean isClosed;
 
@@ -284,6 +287,19 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
+  public boolean hasSelectedState() {
+    return selection.hasValue();
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> listSavedKeys(HashRange range) {
+    return coldReader
+        .readInBackground(
+            () -> coldReader.readWithRetry(() -> KeyPageReader.readPage(coldReader, range)))
+        .future();
+  }
+
+  @Override
   public @Nullable CompletableFuture<?> takePendingLoad() {
     selection.prefetchRow();
     BackgroundRead<List<ColdReader.LoadedEntry>> load = coldReader.loadMissingEntries();
@@ -336,6 +352,11 @@ public final class TieredStore implements KeyedStore {
   @Override
   public void advanceWatermark(long newWatermark) {
     watermark = Math.max(watermark, newWatermark);
+  }
+
+  @Override
+  public void setExpirySuspended(boolean isSuspended) {
+    isExpirySuspended = isSuspended;
   }
 
   @Override
@@ -417,7 +438,8 @@ public final class TieredStore implements KeyedStore {
     long timerStartTime = timers.findStartTime();
     timerSet.discardTombstonesBefore(timerStartTime);
     sequence = Math.incrementExact(sequence);
-    List<StateDescriptor> states = catalog.applyWatermark(isSpill ? Long.MIN_VALUE : watermark);
+    List<StateDescriptor> states =
+        catalog.applyWatermark(isSpill || isExpirySuspended ? Long.MIN_VALUE : watermark);
     keyTree.beginCopy(sequence);
     timerTree.beginCopy(sequence);
     List<FrozenTree> trees = new ArrayList<>();

@@ -292,6 +292,11 @@ final class LedgerJob {
     }
 
     @Override
+    public void processSavedKey(KeyedContext<Long, Transfer> context) {
+      context.requestCheckpointCallback();
+    }
+
+    @Override
     public boolean isCheckpointCallbackReadOnly() {
       return options.hasReadOnlyCallback();
     }

@@ -49,6 +49,9 @@ final class LedgerModel {
   private final NavigableMap<Long, Map<Long, Long>> branchSumsByWindowEnd = new TreeMap<>();
   private final Set<Long> changedAccounts = new TreeSet<>();
   private final Set<Long> changedBranches = new TreeSet<>();
+  private final Set<Long> unpublishedAccounts = new TreeSet<>();
+  private final Set<Long> repeatedAccounts = new TreeSet<>();
+  private boolean isScanning;
   private Map<String, List<List<Object>>> rowsByStream = new TreeMap<>();
 
   LedgerModel(List<SimulatedSource<Payment>> sources, LedgerJob.Options options) {
@@ -66,6 +69,17 @@ final class LedgerModel {
 
   /** Applies the input between the previous commit and {@code commit}, and returns its rows. */
   Map<String, List<List<Object>>> advanceTo(CommitRecord commit) {
+    return advanceTo(commit, Set.of());
+  }
+
+  /** Starts a new output, which must get each account that exists now. */
+  void startScan() {
+    unpublishedAccounts.addAll(accounts.keySet());
+    isScanning = true;
+  }
+
+  /** {@code publishedAccounts} tell which saved keys the job has chosen for {@code commit}. */
+  Map<String, List<List<Object>>> advanceTo(CommitRecord commit, Set<Long> publishedAccounts) {
     rowsByStream = new TreeMap<>();
     for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
       long previousWatermark = sourceWatermarks[sourceIndex];
@@ -107,6 +121,7 @@ final class LedgerModel {
         logs.keySet(),
         commit);
     closeWindows(Arrays.stream(sourceWatermarks).min().orElseThrow());
+    advanceScan(commit, publishedAccounts);
     writeUpserts();
     return rowsByStream;
   }
@@ -183,6 +198,20 @@ final class LedgerModel {
           .remove(windowEnd)
           .forEach((branch, sum) -> addRow("branch-windows", branch, windowEnd, sum));
     }
+  }
+
+  private void advanceScan(CommitRecord commit, Set<Long> publishedAccounts) {
+    for (long key : publishedAccounts) {
+      if (isScanning && !changedAccounts.contains(key) && repeatedAccounts.add(key))
+        changedAccounts.add(key);
+    }
+    unpublishedAccounts.removeAll(changedAccounts);
+    Checks.checkThat(
+        commit.isComplete() ? unpublishedAccounts.isEmpty() : isScanning,
+        "P2: %s has the wrong isComplete; the output lacks the saved accounts %s",
+        commit,
+        unpublishedAccounts);
+    isScanning = !commit.isComplete();
   }
 
   private void writeUpserts() {

@@ -83,6 +83,7 @@ final class MonitoredJob {
       parent.protocolChecker.getSavedCommits().stream()
           .filter(commit -> commit.checkpoint() <= protocolChecker.getOriginCheckpoint())
           .forEach(model::advanceTo);
+      model.startScan();
     }
     return model;
   }

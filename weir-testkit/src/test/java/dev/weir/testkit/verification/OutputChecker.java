@@ -24,7 +24,10 @@ final class OutputChecker {
   }
 
   void checkPublication(Publication publication) {
-    Map<String, List<List<Object>>> expectedRows = model.advanceTo(publication.commit());
+    Set<Long> publishedAccounts = new TreeSet<>();
+    publication.getRows("accounts").forEach(row -> publishedAccounts.add((Long) row.getFirst()));
+    Map<String, List<List<Object>>> expectedRows =
+        model.advanceTo(publication.commit(), publishedAccounts);
     Set<String> streams = new TreeSet<>(expectedRows.keySet());
     publication.rowsByShard().keySet().forEach(shard -> streams.add(shard.stream()));
     for (String stream : streams) {

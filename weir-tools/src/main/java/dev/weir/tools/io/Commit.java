@@ -10,17 +10,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A commit record. {@code offsets} holds the next unread offset of each partition that the job
- * knew, and {@code startOffsets} the first offset that it read of each, unless that is 0.
+ * knew, and {@code startOffsets} the first offset that it read of each, unless that is 0. {@code
+ * isComplete} is null in the records of releases without that field.
  */
 public record Commit(
-    long checkpoint, List<Long> offsets, Set<Integer> finished, Map<Integer, Long> startOffsets) {
+    long checkpoint,
+    List<Long> offsets,
+    Set<Integer> finished,
+    Map<Integer, Long> startOffsets,
+    String jobId,
+    @Nullable Boolean isComplete) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   public Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
-    this(checkpoint, offsets, finished, Map.of());
+    this(checkpoint, offsets, finished, Map.of(), "", null);
   }
 
   public static Commit parseJson(byte[] json) {
@@ -35,7 +42,16 @@ public record Commit(
       Map<Integer, Long> startOffsets = new TreeMap<>();
       for (Map.Entry<String, JsonNode> start : root.path("start_offsets").properties())
         startOffsets.put(Integer.valueOf(start.getKey()), readInteger(start.getValue()));
-      return new Commit(readInteger(root.path("checkpoint")), offsets, finished, startOffsets);
+      JsonNode complete = root.get("complete");
+      if (complete != null && !complete.isBoolean())
+        throw new IllegalArgumentException("expected a boolean");
+      return new Commit(
+          readInteger(root.path("checkpoint")),
+          offsets,
+          finished,
+          startOffsets,
+          root.path("job_id").asText(),
+          complete == null ? null : complete.booleanValue());
     } catch (IOException | IllegalArgumentException _) {
       throw new VerificationException(
           "malformed commit record " + new String(json, StandardCharsets.UTF_8));

@@ -20,6 +20,7 @@ final class PartitionModel {
   private final int partition;
   private final Rules rules;
   private final InitialState initialState;
+  private final SavedBills savedBills;
   private final List<Commit> commits;
   private final boolean emitsEveryBill; // Otherwise only the last row of each key.
   private final Digest digest;
@@ -38,6 +39,7 @@ final class PartitionModel {
       long initialWatermark,
       Rules rules,
       InitialState initialState,
+      SavedBills savedBills,
       List<Commit> commits,
       boolean emitsEveryBill,
       Digest digest,
@@ -46,6 +48,7 @@ final class PartitionModel {
     this.clock = new ClockModel(partition, initialWatermark, rules, System.currentTimeMillis());
     this.rules = rules;
     this.initialState = initialState;
+    this.savedBills = savedBills;
     this.commits = commits;
     this.emitsEveryBill = emitsEveryBill;
     this.digest = digest;
@@ -117,8 +120,9 @@ final class PartitionModel {
             meter.bills(),
             tariff.period(),
             other -> other.period,
-            () -> initialState.createBill(meterId, tariff.period()));
+            () -> createBill(meterId, tariff.period()));
     bill.addEnergy(reading.energyMilliwh(), tariff.isPeak());
+    bill.latestTimestamp = Math.max(bill.latestTimestamp, timestamp);
     if (!bill.isChanged) changedBills.add(bill);
     bill.isChanged = true;
 
@@ -132,7 +136,43 @@ final class PartitionModel {
     return null;
   }
 
+  /** Returns the initial totals of a bill that the current commit changes. */
+  private Totals.Bill createBill(long meterId, long period) {
+    Totals.Bill bill = initialState.createBill(meterId, period);
+    for (SavedBills.Scan scan : savedBills.getScans()) {
+      int initialIndex = savedBills.findInitialCommit(bill, scan);
+      if (initialIndex == SavedBills.NO_COMMIT) continue;
+      if (emitsEveryBill && initialIndex < commitIndex) {
+        bill.repeatIndex = initialIndex;
+      } else {
+        collector.addRow(bill.createRow(), initialIndex, RowCollector.NO_CLOSING_TIME, -1);
+      }
+    }
+    return bill;
+  }
+
+  /** Adds the unchanged bills that {@code scan} has published in the current commit, or had to. */
+  private void addRepeatedBills(SavedBills.Scan scan) {
+    boolean isLastCommit = scan.isExhaustive() && commitIndex == scan.lastIndex();
+    for (Meter meter : meters.values()) {
+      for (Totals.Bill bill : meter.bills()) {
+        if (bill.isChanged || bill.repeatIndex >= scan.firstIndex()) continue;
+        boolean isRetained =
+            bill.period == meter.bills().getLast().period
+                || bill.latestTimestamp + rules.retention().toMillis() > clock.getWatermark();
+        boolean isDue = isLastCommit && isRetained && bill.lastCommitIndex < scan.firstIndex();
+        if (!isDue && !savedBills.hasRow(bill, commitIndex)) continue;
+        bill.repeatIndex = commitIndex;
+        changedBills.add(bill);
+      }
+    }
+  }
+
   private void finishCommit() {
+    for (SavedBills.Scan scan : savedBills.getScans()) {
+      if (scan.firstIndex() <= commitIndex && commitIndex <= scan.lastIndex())
+        addRepeatedBills(scan);
+    }
     for (Totals.Bill bill : changedBills) {
       if (emitsEveryBill) emitRow(bill.createRow());
       bill.lastCommitIndex = commitIndex;

@@ -24,6 +24,11 @@ class Totals {
     boolean isChanged;
     int lastCommitIndex;
 
+    long latestTimestamp;
+
+    /** The last commit that published it without a change, as a scan of saved bills does once. */
+    int repeatIndex = SavedBills.NO_COMMIT;
+
     Bill(long meterId, long period) {
       this.meterId = meterId;
       this.period = period;

@@ -38,6 +38,8 @@ public final class Verifier {
   private final OutputReader output;
   private final Rules rules;
   private final InitialState initialState;
+  private final SavedBills savedBills;
+  private final boolean hasHistory;
   private final int threadCount;
   private final List<Commit> commits;
   private final Map<Long, Integer> commitIndexes = new HashMap<>();
@@ -63,6 +65,7 @@ public final class Verifier {
     this.rules = rules;
     this.initialState = new InitialState(history, rules);
     this.threadCount = threadCount;
+    hasHistory = history != null;
     commits = output.readCommits();
     if (commits.isEmpty())
       throw new VerificationException(
@@ -71,6 +74,7 @@ public final class Verifier {
       commitIndexes.put(commits.get(index).checkpoint(), index);
       if (index > 0) checkSuccession(commits.get(index - 1), commits.get(index));
     }
+    savedBills = new SavedBills(history, initialState, rules, commits);
   }
 
   /** Verifies the whole output. After a mismatch it scans again, to list some of the rows. */
@@ -136,6 +140,9 @@ public final class Verifier {
     boolean isSuccessor =
         next.checkpoint() > previous.checkpoint()
             && next.finished().containsAll(previous.finished())
+            && (!Boolean.TRUE.equals(previous.isComplete())
+                || !next.jobId().equals(previous.jobId())
+                || Boolean.TRUE.equals(next.isComplete()))
             && IntStream.range(0, previous.offsets().size())
                 .allMatch(
                     partition ->
@@ -156,6 +163,7 @@ public final class Verifier {
           "the last commit record has %d partitions, but the input has %d"
               .formatted(commits.getLast().offsets().size(), partitionCount));
     }
+    savedBills.readOutput(output, threadCount);
     Digest total = new Digest(commits.size());
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     long initialWatermark = initialState.computeWatermark();
@@ -175,6 +183,16 @@ public final class Verifier {
       }
       if (partition % shardCount == shardIndex)
         tasks.add(createInputTask(partition, initialWatermark, total, collectors));
+    }
+    for (int thread = 0; thread < threadCount; thread++) {
+      int sliceIndex = shardIndex + thread * shardCount;
+      tasks.add(
+          () -> {
+            Digest digest = new Digest(commits.size());
+            savedBills.emitInitialBills(
+                sliceIndex, shardCount * threadCount, collectors.apply(digest));
+            total.mergeDigest(digest);
+          });
     }
     List<OutputReader.Split> splits = output.listSplits(commits);
     Set<Long> unknownCheckpoints = ConcurrentHashMap.newKeySet();
@@ -207,6 +225,7 @@ public final class Verifier {
               initialWatermark,
               rules,
               initialState,
+              savedBills,
               commits,
               !output.keepsOnlyLatestBilling(),
               digest,
@@ -301,7 +320,9 @@ public final class Verifier {
   }
 
   private String describeMismatches(List<Digest.Bucket> mismatches) {
-    if (mismatches.getFirst().latestCommitIndex() == 0 && commits.getFirst().checkpoint() > 1) {
+    if (!hasHistory
+        && mismatches.getFirst().latestCommitIndex() == 0
+        && commits.getFirst().checkpoint() > 1) {
       return "the output starts at checkpoint %d, whose rows are not those of all input before its offsets. If the job has started from a savepoint, or earlier checkpoints were deleted, this output cannot be verified alone"
           .formatted(commits.getFirst().checkpoint());
     }

@@ -5,6 +5,8 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import dev.weir.state.HashRange;
+import dev.weir.state.KeyPage;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import dev.weir.state.StateHandle;
@@ -165,6 +167,19 @@ final class RocksDbStore implements KeyedStore {
 
   @Override
   public void setReadOnly(boolean isReadOnly) {}
+
+  @Override
+  public boolean hasSelectedState() {
+    throw new UnsupportedOperationException("No benchmark scans saved keys");
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> listSavedKeys(HashRange range) {
+    throw new UnsupportedOperationException("No benchmark scans saved keys");
+  }
+
+  @Override
+  public void setExpirySuspended(boolean isSuspended) {}
 
   @Override
   public boolean needsSpill() {

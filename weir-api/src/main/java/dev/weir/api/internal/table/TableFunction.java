@@ -5,6 +5,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.TableChange;
+import dev.weir.api.internal.FunctionWrapper;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Wraps a keyed function that reads tables: it applies their changes and serves its lookups. */
 @SuppressWarnings({"unchecked", "ReferenceEquality"}) // A schema object identifies its table.
 public final class TableFunction<K, T, R>
-    implements KeyedFunction<K, Object, R>, TableRuntime.Client {
+    implements KeyedFunction<K, Object, R>, TableRuntime.Client, FunctionWrapper {
   private final KeyedFunction<K, T, R> function;
   private final List<KeyedRows<K, ?>> keyedTables = new ArrayList<>();
   private final List<TableSchema<?, ?>> broadcastSchemas;
@@ -152,6 +153,16 @@ public final class TableFunction<K, T, R>
   @Override
   public void processCheckpoint(KeyedContext<K, R> context) {
     function.processCheckpoint(context);
+  }
+
+  @Override
+  public void processSavedKey(KeyedContext<K, R> context) {
+    function.processSavedKey(context);
+  }
+
+  @Override
+  public Object getDelegate() {
+    return function;
   }
 
   @Override

@@ -139,12 +139,12 @@ public final class AttemptController {
             loop,
             retrier,
             manifest -> {
-              savedManifest = manifest;
+              savedManifest = manifest.resolvePendingKeys(record);
               for (int index = 0; index < workers.size(); index++)
                 workers
                     .get(index)
                     .sendCommand(
-                        DeploymentBuilder.buildDeployment(record, placement, manifest, index));
+                        DeploymentBuilder.buildDeployment(record, placement, savedManifest, index));
               trace.recordDeployment();
               if (!isOutputChecked)
                 workers
@@ -283,7 +283,8 @@ public final class AttemptController {
     if (!isRunning()
         || pending != null
         || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
-        || !schedule.isDue(nextCheckpoint, job.leader().getNanos())) {
+        || !schedule.isDue(
+            nextCheckpoint, job.leader().getNanos(), savedManifest.hasPendingKeys())) {
       return;
     }
     pending =
@@ -293,7 +294,11 @@ public final class AttemptController {
     boolean isLast = listener.isLastCheckpoint(nextCheckpoint);
     broadcastCommand(
         new Command.Trigger(
-            id, nextCheckpoint++, record.checkpoints().getPublishedNumber(), isLast));
+            id,
+            nextCheckpoint++,
+            record.checkpoints().getPublishedNumber(),
+            isLast,
+            !savedManifest.hasPendingKeys()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }

@@ -81,10 +81,11 @@ final class CheckpointSchedule {
     return hasTriggeredCaughtUp;
   }
 
-  boolean isDue(long checkpoint, long nowNanos) {
+  /** While {@code hasPendingKeys}, the end of input is no cause: the scans request checkpoints. */
+  boolean isDue(long checkpoint, long nowNanos, boolean hasPendingKeys) {
     return nowNanos - dueNanos >= 0
         || requestedCheckpoint >= checkpoint
-        || finishedWorkers.cardinality() == workerCount
+        || (finishedWorkers.cardinality() == workerCount && !(hasPendingKeys && hasTriggered))
         || (isRecovery && !hasTriggered && workersAtReplayTarget.cardinality() == workerCount)
         || (!hasTriggeredCaughtUp && isCaughtUp());
   }

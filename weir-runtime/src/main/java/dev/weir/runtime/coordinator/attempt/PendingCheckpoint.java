@@ -173,7 +173,12 @@ final class PendingCheckpoint {
     checkCount("snapshots of " + name, handles.size(), parallelism);
     long latestInputTime =
         parts.stream().mapToLong(OperatorSnapshot::getLatestInputTime).max().orElseThrow();
-    return new OperatorSnapshot(name, parts.getFirst().watermark(), handles, latestInputTime);
+    return new OperatorSnapshot(
+        name,
+        parts.getFirst().watermark(),
+        handles,
+        latestInputTime,
+        parts.stream().flatMap(part -> part.getPendingKeys().stream()).toList());
   }
 
   private void checkCount(String subject, int count, int expectedCount) {

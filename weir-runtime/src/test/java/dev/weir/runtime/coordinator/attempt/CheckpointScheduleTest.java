@@ -26,7 +26,7 @@ class CheckpointScheduleTest {
     assertThat(first.recordStart(0)).isEqualTo(INTERVAL);
     assertThat(first.computeBacklogFraction(Duration.ofDays(1))).isEqualTo(1);
     first.recordIntake(0, AT_TARGET);
-    assertThat(first.isDue(1, 0)).isFalse();
+    assertThat(first.isDue(1, 0, false)).isFalse();
     assertThat(first.recordTrigger(0)).isEqualTo(INTERVAL);
   }
 
@@ -36,19 +36,19 @@ class CheckpointScheduleTest {
     assertThat(schedule.computeBacklogFraction(Duration.ofSeconds(-5))).isEqualTo(1);
     schedule.recordStart(0);
     schedule.recordIntake(0, AT_TARGET);
-    assertThat(schedule.isDue(1, 10)).isFalse();
+    assertThat(schedule.isDue(1, 10, false)).isFalse();
 
     schedule.recordIntake(1, AT_TARGET);
-    assertThat(schedule.isDue(1, 10)).isTrue();
+    assertThat(schedule.isDue(1, 10, false)).isTrue();
     schedule.recordTrigger(10);
-    assertThat(schedule.isDue(2, 10)).isFalse();
+    assertThat(schedule.isDue(2, 10, false)).isFalse();
   }
 
   @Test
   void slowReplayDelaysTheFirstCheckpointByAtMostOneLatency() {
     assertThat(schedule.recordStart(0)).isEqualTo(LATENCY);
-    assertThat(schedule.isDue(1, LATENCY.toNanos() - 1)).isFalse();
-    assertThat(schedule.isDue(1, LATENCY.toNanos())).isTrue();
+    assertThat(schedule.isDue(1, LATENCY.toNanos() - 1, false)).isFalse();
+    assertThat(schedule.isDue(1, LATENCY.toNanos(), false)).isTrue();
     assertThat(new CheckpointSchedule(INTERVAL, Duration.ofMinutes(5), true, 2).recordStart(0))
         .isEqualTo(INTERVAL);
   }
@@ -76,12 +76,23 @@ class CheckpointScheduleTest {
     schedule.recordStart(-INTERVAL.toNanos());
     schedule.recordTrigger(-1);
     schedule.recordIntake(0, CAUGHT_UP);
-    assertThat(schedule.isDue(1, 0)).isFalse();
+    assertThat(schedule.isDue(1, 0, false)).isFalse();
 
     schedule.recordIntake(1, CAUGHT_UP);
-    assertThat(schedule.isDue(1, 0)).isTrue();
+    assertThat(schedule.isDue(1, 0, false)).isTrue();
     assertThat(schedule.recordTrigger(0)).isEqualTo(INTERVAL);
-    assertThat(schedule.isDue(2, INTERVAL.toNanos() - 1)).isFalse();
-    assertThat(schedule.isDue(2, INTERVAL.toNanos())).isTrue();
+    assertThat(schedule.isDue(2, INTERVAL.toNanos() - 1, false)).isFalse();
+    assertThat(schedule.isDue(2, INTERVAL.toNanos(), false)).isTrue();
+  }
+
+  @Test
+  void endOfInputMakesNoFurtherCheckpointDueWhileKeysArePending() {
+    schedule.recordStart(0);
+    for (int worker = 0; worker < 2; worker++)
+      schedule.recordIntake(worker, new Report.IntakeChanged(ATTEMPT, true, true, true, 0));
+    schedule.recordTrigger(0);
+
+    assertThat(schedule.isDue(2, 0, /* hasPendingKeys= */ true)).isFalse();
+    assertThat(schedule.isDue(2, 0, /* hasPendingKeys= */ false)).isTrue();
   }
 }
