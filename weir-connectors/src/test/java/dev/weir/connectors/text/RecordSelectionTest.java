@@ -9,7 +9,6 @@ import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
-import dev.weir.api.source.ProtobufSchema.Type;
 import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -79,15 +78,18 @@ final class RecordSelectionTest {
     InputFormat<Event> format = InputFormat.forSealedInterface(Event.class);
     ProtobufSchema schema =
         new ProtobufSchema()
-            .withField(Type.INT64, "time", 1)
-            .withOptionalField(Type.STRING, "text", 3)
-            .withOptionalField(Type.STRING, "link", 4);
+            .withField(ProtobufSchema.Type.INT64, "time", 1)
+            .withOptionalField(ProtobufSchema.Type.STRING, "text", 3)
+            .withOptionalField(ProtobufSchema.Type.STRING, "link", 4);
     byte[] bytes = {8, 1};
     assertThat(
-            new ProtobufRecordDecoder<>(format, schema.withOptionalField(Type.INT64, "cents", 2))
+            new ProtobufRecordDecoder<>(
+                    format, schema.withOptionalField(ProtobufSchema.Type.INT64, "cents", 2))
                 .decodeRecord(bytes, 0, 2))
         .isEqualTo(new Tick(1));
-    var decoder = new ProtobufRecordDecoder<>(format, schema.withField(Type.INT64, "cents", 2));
+    var decoder =
+        new ProtobufRecordDecoder<>(
+            format, schema.withField(ProtobufSchema.Type.INT64, "cents", 2));
     assertThatThrownBy(() -> decoder.decodeRecord(bytes, 0, 2))
         .isInstanceOf(AmbiguousRecordException.class)
         .hasMessageContaining("valid as Tick and as Sale");
@@ -127,7 +129,9 @@ final class RecordSelectionTest {
         InputFormat.forSealedInterface(
             Transfer.class, "kind", Map.of("1", Deposit.class, "2", Withdrawal.class));
     ProtobufSchema schema =
-        new ProtobufSchema().withField(Type.INT64, "cents", 1).withField(Type.INT32, "kind", 2);
+        new ProtobufSchema()
+            .withField(ProtobufSchema.Type.INT64, "cents", 1)
+            .withField(ProtobufSchema.Type.INT32, "kind", 2);
     assertThatThrownBy(() -> format.withProtobufSchema(schema))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("kind is a discriminator");
