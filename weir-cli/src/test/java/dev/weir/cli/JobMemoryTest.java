@@ -44,7 +44,7 @@ class JobMemoryTest extends ProcessTest {
       for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).toList())
         rowCount += Files.readAllLines(file).size();
     }
-    assertThat(rowCount).isEqualTo(fileCount * fileRowCount);
+    assertThat(rowCount).isEqualTo((long) fileCount * fileRowCount);
   }
 
   @Test
