@@ -1,8 +1,8 @@
 # A second keyed function gets a partition's records out of log order
 
-**Open.** A second prototype, with [rounds](#sorting-within-rounds), keeps both the order and the checkpoint interval in one process. It is unfinished.
+**Fixed** by [a logical clock](#the-fix-a-logical-clock), which grew out of two prototypes.
 
-**Found by** comparing [P3](../docs/guarantees.md#core-guarantees) with the narrower [orders of the job guide](../docs/writing-jobs.md#which-jobs-are-deterministic).
+**Found by** comparing [P3](../docs/guarantees.md#core-guarantees) with the orders of the job guide, which were narrower.
 
 **How it showed.** One file's 50,000 records pass a function under 64 keys, and then meet under one key. At a parallelism of 4, about 100 arrive directly after a later record.
 
@@ -63,10 +63,40 @@ It passed the known issue's script. These are single runs as above, but with a 5
 | 1,200 records of 10 ms | 1.0 s | 15.9 s |
 | 8 million cheap records | 1.1 s | 22.2 s; without sorting 5.3 s, with 2,274 out of log order |
 
-## Left to do
+Its feedback was shared memory, and only one round was in flight, so the stages never overlapped. A version with rounds for clusters let timer output overtake
+earlier records, stalled a callback's burst in a 64 MiB heap, and stretched the checkpoints of a slow function at a parallelism of 256.
 
-- The feedback to the sources is static shared memory, and assumes one chain that sorts. The build's run for the startup cache hung, probably for that reason. A cluster needs messages, and a round number in its frames.
-- Branches, tables, combiners between functions, recovery and faults are untested, as are a large fan-out in a small heap and a function that suddenly slows down.
-- Cheap chains take four times as long. Only one round is in flight, so the stages never overlap.
+## The fix: a logical clock
 
-**Test.** The known issue `files/order-lost-after-second-shuffle`.
+The rule: sources number their records, an emitted record inherits the number, and every function of a chain applies records in that order.
+Rounds are the special case in which all sources step together. A continuous clock needs no round size, and lets all stages work at once.
+
+| Question | Decision | Why not otherwise |
+| --- | --- | --- |
+| The order | One `long` in each record. Equal ones keep their arrival order | Sorting by watermark, partition and offset cannot place the output of timers |
+| Timers, callbacks, combiners | Their output inherits the task's highest applied sequence. The task sends its frontier before it fires timers, and an unlimited one before a barrier | If the frontier came afterwards, a burst would wait downstream, and spill |
+| Watermarks | A task holds its watermark below the records that wait | Timers would fire before them |
+| Credit | It returns when a record is buffered, but a task buffers only while it has nothing to apply | Credit for applied records deadlocks, as above |
+| Bound on time and heap | One window of sequences for all sources: the minimum of what each task applies in `depth + 1` queue times, and of what fills half of its share | A quota for each source, adapted by a common load, keeps any unfair ratio. A control by delay alone cannot tell a long link from a slow function |
+| Many sources, slow function | Each source task owns every n-th slot of the clock, so the window can be smaller than one record for each | With 256 tasks and 10 ms for each record, one record each is already 2.6 s |
+| Idle sources | They skip to a requested frontier. A light load requests one only at the periodic flush | Rounds on a timer cost frames in an idle job |
+
+The first version skipped exactly to the requested frontier. That put all 256 clocks on one value, and publications were 2.6 s apart. A skip now ends at the task's own next slot.
+
+### Cost
+
+`weir run` with two functions, a 2 GiB heap and a 1 s interval, at a load average of 40 to 60 on 32 cores. Times include the start. `ignoreOrder()` is the earlier behaviour.
+
+| Input, parallelism, cores | Measure | In order | `ignoreOrder()` |
+| --- | --- | --- | --- |
+| 40 million records, functions that do almost nothing, 4, 4 (two runs) | Time | 10.4, 10.7 s | 7.9, 7.1 s |
+| | CPU time | 26.6, 25.9 s | 21.6, 22.5 s |
+| | Records out of order | 0 | 4.8, 5.0 million |
+| 1,600 records of 10 ms under one key, 4, 4 | Time; longest time between publications | 18.9 s; 1.1 s | 18.7 s; no output until the end |
+| 2,048 records of 10 ms under one key, 256, 2 | The same | 23.9 s; 1.8 s | 24.4 s; no output until the end |
+| The same under 1,000 keys | The same | 17.6 s; 1.5 s | 14.9 s; no output until the end |
+
+So the order costs about 50 ns of CPU time for each record and function, and 8 bytes in each shuffled record. A chain that does nothing else takes 40% longer.
+The window starts at 16 records in each attempt and at most triples in each round trip. A hot key in a job with tiny heap shares is limited to 16 KiB for each round trip.
+
+**Tests.** `ChainOrderTest` runs chains of two to four functions with timers in the simulator: under random faults, over two hops through a kill and a rescale, with spills, and with a slow function.

@@ -18,16 +18,31 @@ public final class KeyedStream<K, T> {
   private final DataStream<T> input;
   private final Partitioning<K, T> partitioning;
   private final List<Table<?, ?>> tables;
+  private final boolean ignoresOrder;
 
   KeyedStream(DataStream<T> input, Partitioning<K, T> partitioning) {
-    this(input, partitioning, List.of());
+    this(input, partitioning, List.of(), false);
   }
 
   private KeyedStream(
-      DataStream<T> input, Partitioning<K, T> partitioning, List<Table<?, ?>> tables) {
+      DataStream<T> input,
+      Partitioning<K, T> partitioning,
+      List<Table<?, ?>> tables,
+      boolean ignoresOrder) {
     this.input = input;
     this.partitioning = partitioning;
     this.tables = tables;
+    this.ignoresOrder = ignoresOrder;
+  }
+
+  /**
+   * Declares that the function that is applied next does not need a partition's records in log
+   * order. After another keyed function, it then gets records that had different keys there in any
+   * order, which saves the cost of merging them. A function of two inputs keeps the order unless
+   * both declare this.
+   */
+  public KeyedStream<K, T> ignoreOrder() {
+    return new KeyedStream<>(input, partitioning, tables, true);
   }
 
   /**
@@ -44,7 +59,7 @@ public final class KeyedStream<K, T> {
           "The keyed table \"%s\" has the key schema %s; expected that of the stream, %s"
               .formatted(table.schema.name(), tableKeySchema, keySchema));
     }
-    return new KeyedStream<>(input, partitioning, mergeTables(List.of(table)));
+    return new KeyedStream<>(input, partitioning, mergeTables(List.of(table)), ignoresOrder);
   }
 
   private List<Table<?, ?>> mergeTables(List<Table<?, ?>> otherTables) {
@@ -58,7 +73,7 @@ public final class KeyedStream<K, T> {
       String name, Function<StateRegistry, KeyedFunction<K, T, R>> factory) {
     Node node =
         tables.isEmpty()
-            ? new KeyedNode<>(name, input.ports, partitioning, factory)
+            ? new KeyedNode<>(name, input.ports, partitioning, factory, ignoresOrder)
             : createTableNode(name, factory);
     return new FunctionStream<>(input.pipeline, input.pipeline.addNode(node));
   }
@@ -81,7 +96,8 @@ public final class KeyedStream<K, T> {
         List.copyOf(ports),
         TablePartitioning.extendPartitioning(partitioning, keyedSchemas),
         registry ->
-            new TableFunction<>(factory.apply(registry), keyedSchemas, broadcastSchemas, registry));
+            new TableFunction<>(factory.apply(registry), keyedSchemas, broadcastSchemas, registry),
+        ignoresOrder);
   }
 
   /**
@@ -103,7 +119,8 @@ public final class KeyedStream<K, T> {
     return new KeyedStream<>(
             firstRecords.unionWith(second.input.mapRecords(TaggedRecord.Second::new)),
             TaggedRecord.mergePartitionings(partitioning, second.partitioning),
-            mergeTables(second.tables))
+            mergeTables(second.tables),
+            ignoresOrder && second.ignoresOrder)
         .applyFunction(name, registry -> TaggedRecord.adaptFunction(factory.apply(registry)));
   }
 }

@@ -95,7 +95,8 @@ public record JobShape(
               declared.keySelector(),
               declared.keyCodec().adaptToSchema(keySchema),
               declared.recordCodec()),
-          node.factory());
+          node.factory(),
+          node.ignoresOrder());
     }
   }
 

@@ -24,17 +24,20 @@ final class BarrierAligner {
 
   private final Output output;
   private final long[] watermarks;
+  private final long[] frontiers;
   private final Pace[] paces;
   private final BitSet inputsAtBarrier = new BitSet();
   private final List<Deque<ExchangeMessage>> heldMessages = new ArrayList<>();
   private long checkpoint;
   private long heldByteCount;
+  private Progress merged = Junction.INITIAL_PROGRESS;
 
   BarrierAligner(int inputCount, long firstCheckpoint, Output output) {
     this.output = output;
     checkpoint = firstCheckpoint;
     watermarks = new long[inputCount];
     Arrays.fill(watermarks, Long.MIN_VALUE);
+    frontiers = new long[inputCount];
     paces = new Pace[inputCount];
     Arrays.fill(paces, Pace.NO_BACKLOG);
     for (int input = 0; input < inputCount; input++) heldMessages.add(new ArrayDeque<>(2));
@@ -74,6 +77,7 @@ final class BarrierAligner {
   private void acceptProgress(int input, Progress progress) {
     watermarks[input] = progress.watermark();
     paces[input] = progress.pace();
+    frontiers[input] = progress.frontier();
     if (progress.isBarrier()) {
       if (progress.barrier() != checkpoint) {
         throw new IllegalStateException(
@@ -81,21 +85,41 @@ final class BarrierAligner {
                 .formatted(input, progress.barrier(), checkpoint));
       }
       inputsAtBarrier.set(input);
-      if (inputsAtBarrier.cardinality() < watermarks.length) return;
+      if (inputsAtBarrier.cardinality() < watermarks.length) {
+        if (progress.frontier() > 0) raiseFrontier(input);
+        return;
+      }
       checkpoint++;
+      inputsAtBarrier.clear();
     }
-    output.acceptMessage(
-        input,
+    merged =
         new Progress(
             progress.barrier(),
             findMinimum(watermarks),
             computeMinimumPace(),
-            progress.lastWorkerIndex()));
+            progress.lastWorkerIndex(),
+            computeFrontier());
+    output.acceptMessage(input, merged);
     if (progress.isBarrier()) releaseInputs();
   }
 
+  private void raiseFrontier(int input) {
+    long frontier = computeFrontier();
+    if (frontier <= merged.frontier()) return;
+    merged = new Progress(Progress.NO_BARRIER, merged.watermark(), merged.pace(), 0, frontier);
+    output.acceptMessage(input, merged);
+  }
+
+  /** An input at its barrier sends nothing more before the merged barrier, so it does not count. */
+  private long computeFrontier() {
+    long minimum = Progress.MAX_FRONTIER;
+    for (int input = 0; input < frontiers.length; input++) {
+      if (!inputsAtBarrier.get(input)) minimum = Math.min(minimum, frontiers[input]);
+    }
+    return minimum;
+  }
+
   private void releaseInputs() {
-    inputsAtBarrier.clear();
     for (int input = 0; input < watermarks.length; input++) {
       Deque<ExchangeMessage> messages = heldMessages.get(input);
       while (!messages.isEmpty() && !inputsAtBarrier.get(input)) {

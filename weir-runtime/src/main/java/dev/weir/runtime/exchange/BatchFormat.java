@@ -4,7 +4,8 @@ package dev.weir.runtime.exchange;
  * The layout of a batch: a sequence of records, each an 8-byte header, the key and the value. The
  * header packs both lengths, and the offset and watermark as differences from the previous record.
  * Where the differences do not fit, a {@link #BASE_MARKER} with the partition, offset and watermark
- * precedes the record. A batch starts with one, so the concatenation of two batches is a batch.
+ * precedes the record. A batch starts with one, so the concatenation of two batches is a batch. In
+ * an ordered shuffle, each value starts with the record's 8-byte sequence.
  */
 final class BatchFormat {
   static final long BASE_MARKER = -1;

@@ -21,6 +21,7 @@ public final class BatchReader {
   private final long[] watermarks = new long[GROUP_SIZE];
   private final ByteArrayInput input = new ByteArrayInput(NO_BYTES);
   private final RecordPosition previous = new RecordPosition();
+  private final boolean isOrdered;
   private byte[] bytes = NO_BYTES;
   private int nextOffset;
   private int endOffset;
@@ -28,6 +29,11 @@ public final class BatchReader {
   /** Consumes prefetch loads, which the compiler would otherwise remove. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchSink;
+
+  /** Creates a reader for a shuffle whose records have sequences if {@code isOrdered}. */
+  public BatchReader(boolean isOrdered) {
+    this.isOrdered = isOrdered;
+  }
 
   public void openBatch(ExchangeMessage.Batch batch) {
     bytes = batch.bytes();
@@ -100,6 +106,7 @@ public final class BatchReader {
   public BinaryInput openRecord(int index, RecordPosition position) {
     position.moveTo(partitions[index], offsets[index], watermarks[index]);
     input.setPosition(keyOffsets[index] + keyLengths[index]);
+    if (isOrdered) position.sequence = input.readLong();
     return input;
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.runtime.exchange;
 
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
+import dev.weir.runtime.exchange.ExchangeMessage.OrderStatus;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.exchange.FrameCodec.Envelope;
 import dev.weir.runtime.exchange.FrameCodec.Frame;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -36,6 +38,7 @@ public final class Exchange {
     /** A sending task should send its buffered records and its watermarks. */
     void requestFlush(int stage, int task);
 
+    /** The pace or the order status has changed, so a source that waited may continue. */
     void handlePaceChange();
 
     void handleFrameLoss(int peerIndex, String cause);
@@ -49,7 +52,8 @@ public final class Exchange {
   private final Map<String, Integer> peerIndexesById = new HashMap<>();
   private final long[] receivedFrameCounts;
   private final BatchArrayPool arrayPool = new BatchArrayPool();
-  private final Duration coalescingDelay;
+  private final FlushPolicy policy;
+  private final OrderFeedback orderFeedback;
   private boolean isFlushScheduled;
   private volatile boolean isClosed;
 
@@ -83,7 +87,9 @@ public final class Exchange {
     for (WorkerAddress worker : layout.placement().workers())
       peerIndexesById.put(worker.instanceId(), peerIndexesById.size());
     receivedFrameCounts = new long[peerIndexesById.size()];
-    coalescingDelay = new FlushPolicy(routes.countLinks()).getCoalescingDelay();
+    policy = new FlushPolicy(routes.countLinks());
+    orderFeedback =
+        new OrderFeedback(routes, layout.workerIndex(), outboxes, listener::handlePaceChange);
     for (int stage = 0; stage < layout.upstreamStages().size(); stage++) {
       if (layout.upstreamStages().get(stage).isEmpty()) continue;
       shufflesByStage.put(
@@ -153,6 +159,34 @@ public final class Exchange {
     sendMessages(shuffle);
   }
 
+  public FlushPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Returns the merged status of all tasks of the attempt. Needs no lock. */
+  public OrderStatus getOrderStatus() {
+    return orderFeedback.getStatus();
+  }
+
+  /**
+   * Adds a task of an ordered function, before any task starts, and returns its status consumer.
+   */
+  public synchronized Consumer<OrderStatus> registerOrderedTask() {
+    int index = orderFeedback.registerTask();
+    return status -> reportOrderStatus(index, status);
+  }
+
+  private synchronized void reportOrderStatus(int index, OrderStatus status) {
+    orderFeedback.recordTaskStatus(index, status);
+    scheduleFlush();
+  }
+
+  /** Asks all sources to advance their frontiers to {@code frontier}. */
+  public synchronized void requestFrontier(long frontier) {
+    orderFeedback.requestFrontier(frontier);
+    scheduleFlush();
+  }
+
   /** Delivers a frame of this attempt from another worker. */
   public synchronized void receiveFrame(String peerId, Frame frame) {
     int peerIndex =
@@ -165,8 +199,13 @@ public final class Exchange {
               .formatted(frame.sequenceNumber(), receivedFrameCounts[peerIndex]));
       return;
     }
-    for (Envelope envelope : frame.envelopes())
-      getShuffle(envelope.stage()).receiveMessage(envelope.hop(), peerIndex, envelope.message());
+    for (Envelope envelope : frame.envelopes()) {
+      if (envelope.message() instanceof OrderStatus status) {
+        orderFeedback.receiveStatus(envelope.hop(), peerIndex, status);
+      } else {
+        getShuffle(envelope.stage()).receiveMessage(envelope.hop(), peerIndex, envelope.message());
+      }
+    }
     receivedFrameCounts[peerIndex]++;
     shufflesByStage.values().forEach(this::sendMessages);
   }
@@ -199,15 +238,20 @@ public final class Exchange {
   private void sendMessages(Shuffle shuffle) {
     boolean isDue = shuffle.flushJunctions(false);
     outboxes.sendBarrierFrames();
-    if (isFlushScheduled || !(isDue || outboxes.isFlushDue())) return;
+    if (isDue || outboxes.isFlushDue() || orderFeedback.isFlushDue()) scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (isFlushScheduled) return;
     isFlushScheduled = true;
-    scheduler.scheduleAction(coalescingDelay, this::sendDueMessages);
+    scheduler.scheduleAction(policy.getCoalescingDelay(), this::sendDueMessages);
   }
 
   private synchronized void sendDueMessages() {
     isFlushScheduled = false;
     if (isClosed) return;
     for (Shuffle shuffle : shufflesByStage.values()) shuffle.flushJunctions(true);
+    orderFeedback.flushStatus();
     outboxes.sendDueFrames();
     shufflesByStage.values().forEach(this::sendMessages);
   }

@@ -11,10 +11,15 @@ public sealed interface ExchangeMessage {
    *
    * @param barrier the checkpoint whose barrier this is, or {@link #NO_BARRIER}
    * @param lastWorkerIndex the sending worker whose barrier arrived last
+   * @param frontier in an ordered shuffle, all records of input records with a lower {@link
+   *     RecordPosition#sequence} were sent; otherwise 0
    */
-  record Progress(long barrier, long watermark, Pace pace, int lastWorkerIndex)
+  record Progress(long barrier, long watermark, Pace pace, int lastWorkerIndex, long frontier)
       implements ExchangeMessage {
     public static final long NO_BARRIER = 0;
+
+    /** The frontier of a sender that has no more ordered records before its next barrier. */
+    public static final long MAX_FRONTIER = Long.MAX_VALUE;
 
     public boolean isBarrier() {
       return barrier != NO_BARRIER;
@@ -31,4 +36,32 @@ public sealed interface ExchangeMessage {
    * @param slowestTask that task
    */
   record Credit(long queueNanos, int slowestTask) implements ExchangeMessage {}
+
+  /**
+   * What some tasks tell the sources of ordered functions. It belongs to no shuffle.
+   *
+   * @param requestedFrontier the highest frontier that a source waits for
+   * @param appliedFrontier the lowest frontier up to which a task has applied its records
+   * @param windowSize how far the sources may be ahead of {@code appliedFrontier}
+   * @param slowestStage with {@code slowestTask}, the task that has set {@code windowSize}
+   */
+  record OrderStatus(
+      long requestedFrontier,
+      long appliedFrontier,
+      long windowSize,
+      int slowestStage,
+      int slowestTask)
+      implements ExchangeMessage {
+    static final OrderStatus INITIAL = new OrderStatus(0, 0, Long.MAX_VALUE, 0, 0);
+
+    OrderStatus mergeStatus(OrderStatus other) {
+      OrderStatus slowest = other.windowSize < windowSize ? other : this;
+      return new OrderStatus(
+          Math.max(requestedFrontier, other.requestedFrontier),
+          Math.min(appliedFrontier, other.appliedFrontier),
+          slowest.windowSize,
+          slowest.slowestStage,
+          slowest.slowestTask);
+    }
+  }
 }

@@ -6,7 +6,7 @@ import java.time.Duration;
  * The delays of the exchange. A frame costs about 0.2 ms of CPU time whatever its size, so they all
  * grow with the number of links on which a worker sends. Barriers never wait.
  */
-record FlushPolicy(int linkCount) {
+public record FlushPolicy(int linkCount) {
   private static final Duration COALESCING_DELAY_PER_LINK = Duration.ofNanos(1_500_000);
   private static final Duration BASE_QUEUE_TIME = Duration.ofMillis(75);
   private static final Duration BASE_FLUSH_PERIOD = Duration.ofMillis(250);
@@ -22,12 +22,12 @@ record FlushPolicy(int linkCount) {
   }
 
   /** Returns the time in which the queue of the slowest receiver should drain. */
-  Duration getTargetQueueTime() {
+  public Duration getTargetQueueTime() {
     return BASE_QUEUE_TIME.plus(getCoalescingDelay().multipliedBy(DELAYS_PER_ROUND_TRIP));
   }
 
   /** Returns the time without a barrier after which tasks send their records and watermarks. */
-  Duration getFlushPeriod() {
+  public Duration getFlushPeriod() {
     return BASE_FLUSH_PERIOD.plus(getCoalescingDelay().multipliedBy(DELAYS_PER_FLUSH_PERIOD));
   }
 }

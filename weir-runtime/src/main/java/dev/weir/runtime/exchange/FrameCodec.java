@@ -6,6 +6,7 @@ import dev.weir.api.codec.LittleEndian;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import dev.weir.runtime.exchange.ExchangeMessage.CreditRequest;
+import dev.weir.runtime.exchange.ExchangeMessage.OrderStatus;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.protocol.AttemptId;
 import java.nio.ByteBuffer;
@@ -24,6 +25,7 @@ public final class FrameCodec {
   private static final int PROGRESS = 2;
   private static final int CREDIT_REQUEST = 3;
   private static final int PACKED_BATCH = 4;
+  private static final int ORDER_STATUS = 5;
 
   /** A message on {@code hop} of the shuffle to {@code stage}. A credit travels backwards. */
   public record Envelope(int stage, int hop, ExchangeMessage message) {}
@@ -66,6 +68,15 @@ public final class FrameCodec {
           headers.writeLong(progress.pace().watermark());
           headers.writeLong(progress.pace().clock());
           headers.writeVarLong(progress.lastWorkerIndex());
+          headers.writeVarLong(progress.frontier());
+        }
+        case OrderStatus status -> {
+          headers.writeByte(ORDER_STATUS);
+          headers.writeVarLong(status.requestedFrontier());
+          headers.writeVarLong(status.appliedFrontier());
+          headers.writeVarLong(status.windowSize());
+          headers.writeVarLong(status.slowestStage());
+          headers.writeVarLong(status.slowestTask());
         }
       }
     }
@@ -164,6 +175,14 @@ public final class FrameCodec {
               input.readVarLong(),
               input.readLong(),
               new Pace(input.readLong(), input.readLong()),
+              readIndex(input),
+              input.readVarLong());
+      case ORDER_STATUS ->
+          new OrderStatus(
+              input.readVarLong(),
+              input.readVarLong(),
+              input.readVarLong(),
+              readIndex(input),
               readIndex(input));
       default -> throw new IllegalArgumentException("Unknown exchange message type " + type);
     };

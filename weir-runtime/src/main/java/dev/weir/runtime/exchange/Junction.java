@@ -3,6 +3,7 @@ package dev.weir.runtime.exchange;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import dev.weir.runtime.exchange.ExchangeMessage.CreditRequest;
+import dev.weir.runtime.exchange.ExchangeMessage.OrderStatus;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import java.util.function.LongSupplier;
 
@@ -21,6 +22,9 @@ final class Junction {
     void completeRequest(CreditLedger.Request request);
   }
 
+  static final Progress INITIAL_PROGRESS =
+      new Progress(Progress.NO_BARRIER, Long.MIN_VALUE, Pace.NO_BACKLOG, 0, 0);
+
   private static final CreditRequest CREDIT_REQUEST = new CreditRequest();
 
   private final int[] outputsByTask;
@@ -30,7 +34,7 @@ final class Junction {
   private final BarrierAligner aligner;
   private final BatchMerger merger;
   private final CreditLedger ledger;
-  private Progress progress = new Progress(Progress.NO_BARRIER, Long.MIN_VALUE, Pace.NO_BACKLOG, 0);
+  private Progress progress = INITIAL_PROGRESS;
   private Progress sentProgress = progress;
   private boolean isFlushDue;
   private boolean isRequestDue;
@@ -94,9 +98,12 @@ final class Junction {
     isRequestDue = false;
     if (!progress.isBarrier()
         && progress.watermark() == sentProgress.watermark()
+        && progress.frontier() == sentProgress.frontier()
         && progress.pace().equals(sentProgress.pace())) return;
     sentProgress = progress;
-    progress = new Progress(Progress.NO_BARRIER, progress.watermark(), progress.pace(), 0);
+    progress =
+        new Progress(
+            Progress.NO_BARRIER, progress.watermark(), progress.pace(), 0, progress.frontier());
     for (int output = 0; output < outputCount; output++) ports.sendMessage(output, sentProgress);
   }
 
@@ -119,7 +126,8 @@ final class Junction {
           ledger.forgetUnrequestedBytes();
         }
       }
-      case Credit _ -> throw new IllegalArgumentException("Input " + input + " sent a credit");
+      case Credit _, OrderStatus _ ->
+          throw new IllegalArgumentException("Input " + input + " sent " + message);
     }
   }
 

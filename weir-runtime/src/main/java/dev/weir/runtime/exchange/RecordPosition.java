@@ -12,6 +12,15 @@ public final class RecordPosition {
   public long offset = NONE;
   public long watermark = Long.MIN_VALUE;
 
+  /**
+   * The position in the total order in which ordered functions apply records. It increases within a
+   * partition, and an emitted record inherits it.
+   */
+  public long sequence;
+
+  /** What the task's next progress tells ordered functions. */
+  public long frontier = ExchangeMessage.Progress.MAX_FRONTIER;
+
   /** True in a source task; a shuffle does not transfer {@link #expiryLimit}. */
   public boolean hasExpiryLimit;
 
@@ -25,6 +34,11 @@ public final class RecordPosition {
     if (isBehindBarrier)
       throw new IllegalStateException(
           "A read-only checkpoint callback must not emit to a shuffle, a combiner or a summation");
+  }
+
+  /** Numbers the next input record, unless the source feeds no ordered function. */
+  public void advanceSequence() {
+    if (frontier != ExchangeMessage.Progress.MAX_FRONTIER) sequence++;
   }
 
   public void moveTo(int newPartition, long newOffset, long newWatermark) {

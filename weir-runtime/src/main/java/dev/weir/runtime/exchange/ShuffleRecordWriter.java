@@ -45,7 +45,7 @@ final class ShuffleRecordWriter<K, T> extends ShuffleWriter<T> {
       batch = beginRecord(KeyGroups.hashLongKey(longKey));
       batch.getOutput().writeLong(longKey);
     }
-    recordCodec.writeValue(record, batch.getOutput());
+    recordCodec.writeValue(record, beginValue(batch));
     endRecord(batch, keyLength);
   }
 }

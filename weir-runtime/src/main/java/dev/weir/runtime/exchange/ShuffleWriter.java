@@ -1,5 +1,6 @@
 package dev.weir.runtime.exchange;
 
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.internal.ClassCopies;
 import dev.weir.runtime.exchange.ExchangeMessage.Batch;
@@ -31,7 +32,8 @@ public abstract class ShuffleWriter<T> {
       RecordPosition position,
       int stage,
       int task,
-      int receiverStage) {}
+      int receiverStage,
+      boolean isOrdered) {}
 
   private final Exchange exchange;
   private final Shuffle shuffle;
@@ -40,6 +42,7 @@ public abstract class ShuffleWriter<T> {
   private final int senderStage;
   private final int senderTask;
   private final int receiverStage;
+  private final boolean isOrdered;
   private final int input;
   private final RecordPosition position;
   private final @Nullable BatchWriter[] openBatches;
@@ -58,6 +61,7 @@ public abstract class ShuffleWriter<T> {
     senderStage = sender.stage();
     senderTask = sender.task();
     receiverStage = sender.receiverStage();
+    isOrdered = sender.isOrdered();
     position = sender.position();
     shuffle = exchange.getShuffle(receiverStage);
     account = shuffle.getAccount();
@@ -89,6 +93,12 @@ public abstract class ShuffleWriter<T> {
     return batch;
   }
 
+  /** Returns the output for the record's value, which follows its key. */
+  final ByteArrayOutput beginValue(BatchWriter batch) {
+    if (isOrdered) batch.getOutput().writeLong(position.sequence);
+    return batch.getOutput();
+  }
+
   final void endRecord(BatchWriter batch, int keyLength) {
     openByteCount += batch.endRecord(keyLength);
     if (batch.getLength() >= BatchArrayPool.MAX_BATCH_BYTES || openByteCount >= maxOpenByteCount)
@@ -108,7 +118,13 @@ public abstract class ShuffleWriter<T> {
    */
   public void sendProgress(long barrier, long watermark, Pace pace) {
     List<Batch> batches = finishBatches();
-    Progress progress = new Progress(barrier, watermark, pace, exchange.getLayout().workerIndex());
+    Progress progress =
+        new Progress(
+            barrier,
+            watermark,
+            pace,
+            exchange.getLayout().workerIndex(),
+            isOrdered ? position.frontier : 0);
     ShuffleBacklog current = findBacklog(batches);
     if (current == null) {
       sendProgress(batches, progress);

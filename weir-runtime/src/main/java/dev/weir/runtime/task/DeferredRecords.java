@@ -20,7 +20,8 @@ final class DeferredRecords<T> {
   private static final int MAX_BYTE_COUNT = 1 << 20;
 
   /** A record with its encoded size and its position. */
-  record Entry<T>(T record, int byteCount, int partition, long offset, long watermark) {}
+  record Entry<T>(
+      T record, int byteCount, int partition, long offset, long watermark, long sequence) {}
 
   private final Map<ByteBuffer, Queue<Entry<T>>> queuesByKey = new HashMap<>();
   private final Queue<ByteBuffer> loadedKeys = new ConcurrentLinkedQueue<>();
@@ -52,7 +53,13 @@ final class DeferredRecords<T> {
     Queue<Entry<T>> queue = queuesByKey.get(key);
     if (queue == null) return false;
     queue.add(
-        new Entry<>(record, recordBytes, position.partition, position.offset, position.watermark));
+        new Entry<>(
+            record,
+            recordBytes,
+            position.partition,
+            position.offset,
+            position.watermark,
+            position.sequence));
     recordCount++;
     byteCount += recordBytes;
     return true;

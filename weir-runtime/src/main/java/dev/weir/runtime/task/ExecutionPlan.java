@@ -32,6 +32,7 @@ public final class ExecutionPlan {
   private final List<SortedSet<Integer>> inputStagesByNode = new ArrayList<>();
 
   private final List<String> sourceOrder;
+  private final OrderPlan orderPlan;
 
   public ExecutionPlan(JobGraph graph) {
     this(graph, List.of());
@@ -51,6 +52,7 @@ public final class ExecutionPlan {
     }
     stageNodeIndexes.forEach(
         index -> upstreamStages.add(List.copyOf(inputStagesByNode.get(index))));
+    orderPlan = new OrderPlan(graph.nodes(), stageNodeIndexes);
   }
 
   /**
@@ -98,8 +100,12 @@ public final class ExecutionPlan {
     return switch (graph.nodes().get(nodeIndex)) {
       case SourceNode<?> source -> (source.isTable() ? "table " : "source ") + source.name();
       case KeyedNode<?, ?, ?> keyed ->
-          "function %s after %s with records of %s"
-              .formatted(keyed.name(), inputs, keyed.partitioning().recordCodec().getSchema());
+          "function %s after %s with records of %s%s"
+              .formatted(
+                  keyed.name(),
+                  inputs,
+                  keyed.partitioning().recordCodec().getSchema(),
+                  keyed.ignoresOrder() ? " in any order" : "");
       case OutputNode<?> output ->
           "stream %s after %s with columns %s"
               .formatted(
@@ -125,6 +131,10 @@ public final class ExecutionPlan {
 
   public JobGraph getGraph() {
     return graph;
+  }
+
+  public OrderPlan getOrderPlan() {
+    return orderPlan;
   }
 
   public int getStageCount() {

@@ -113,6 +113,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
         entry != null;
         entry = deferred.peekRecord(key)) {
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
+      position.sequence = entry.sequence();
       store.selectKey(key.array(), key.arrayOffset(), key.limit());
       runDueCallback();
       if (!isLoaded) {

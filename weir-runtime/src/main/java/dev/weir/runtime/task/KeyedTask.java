@@ -52,7 +52,8 @@ public final class KeyedTask<K, T, R> extends Task {
   private final KeyedStore store;
   private final StateSpiller spiller;
   private final TaskTables tables;
-  private final BatchReader reader = new BatchReader();
+  private final BatchReader reader;
+  private final @Nullable OrderedInput orderedInput;
   private final DeferredRecords<T> deferred = new DeferredRecords<>(this::wakeUp);
   private final PendingCredits credits = new PendingCredits(getNanos());
   private final KeyedOperator<K, T, R> operator;
@@ -72,6 +73,9 @@ public final class KeyedTask<K, T, R> extends Task {
       OperatorSnapshot restored) {
     super(environment, stage, task);
     this.store = store;
+    boolean isOrdered = environment.plan().getOrderPlan().isOrdered(stage);
+    reader = new BatchReader(isOrdered);
+    orderedInput = isOrdered ? new OrderedInput(this) : null;
     operator =
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
@@ -157,7 +161,7 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean pollInput() {
-    ExchangeMessage message = inbox.poll();
+    ExchangeMessage message = orderedInput == null ? inbox.poll() : orderedInput.pollMessage();
     if (message instanceof Batch next) {
       batch = next;
       reader.openBatch(next);
@@ -184,6 +188,7 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean fireTimers(Progress current) {
+    if (orderedInput != null) orderedInput.advanceFrontier(current);
     // A restored timer may be due already, but must not see a table that is partly loaded.
     if (!tables.isLoading()) {
       long watermark = Math.max(operator.getJobWatermark(), current.watermark());
@@ -214,6 +219,7 @@ public final class KeyedTask<K, T, R> extends Task {
       return true;
     }
     long watermark = operator.getJobWatermark();
+    if (orderedInput != null) orderedInput.passBarrier(barrier);
     chain.sendProgress(checkpoint, watermark, Pace.NO_BACKLOG);
     List<HashRange> pendingKeys = savedKeys.beginSnapshot();
     operator.beginSnapshot(checkpoint);
@@ -256,6 +262,11 @@ public final class KeyedTask<K, T, R> extends Task {
             TimeUnit.NANOSECONDS.toMillis(getNanos() - current.frozenNanos()),
             current.slowestChannel()));
     return false;
+  }
+
+  @Override
+  protected void recordArrival(ExchangeMessage message) {
+    if (orderedInput != null) orderedInput.recordArrival(message);
   }
 
   @Override

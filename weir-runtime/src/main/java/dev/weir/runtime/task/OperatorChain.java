@@ -231,7 +231,11 @@ public final class OperatorChain {
                 position,
                 stage,
                 task,
-                environment.plan().getStage(nodeIndex)),
+                environment.plan().getStage(nodeIndex),
+                environment
+                    .plan()
+                    .getOrderPlan()
+                    .isOrdered(environment.plan().getStage(nodeIndex))),
             node.partitioning());
     writers.add(writer);
     return record -> {

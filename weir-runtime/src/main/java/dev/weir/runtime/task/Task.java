@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.concurrent.SerialRunner;
+import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +74,14 @@ public abstract class Task {
     return false;
   }
 
+  /** Returns the channel to the task that this one waits for, or null. */
+  protected @Nullable Channel findBlockedChannel() {
+    return chain.findBlockedChannel();
+  }
+
+  /** Is called before {@code message} joins the inbox, on any thread. */
+  protected void recordArrival(ExchangeMessage message) {}
+
   /** Sends buffered records and the current watermark. */
   protected abstract void flushProgress();
 
@@ -99,6 +109,7 @@ public abstract class Task {
   }
 
   public final void postMessage(ExchangeMessage message) {
+    recordArrival(message);
     inbox.add(message);
     wakeUp();
   }
@@ -167,7 +178,7 @@ public abstract class Task {
       stopTask();
       return false;
     } finally {
-      meter.endSlice(getNanos(), recordCount, chain.findBlockedChannel());
+      meter.endSlice(getNanos(), recordCount, findBlockedChannel());
     }
   }
 

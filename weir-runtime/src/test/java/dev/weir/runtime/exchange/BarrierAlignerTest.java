@@ -35,7 +35,7 @@ class BarrierAlignerTest {
         expectedWatermarks[index] = Math.min(expectedWatermarks[index], watermarks[input]);
         barrier = index + 1L;
       }
-      aligner.acceptMessage(input, new Progress(barrier, watermarks[input], Pace.NO_BACKLOG, 0));
+      aligner.acceptMessage(input, new Progress(barrier, watermarks[input], Pace.NO_BACKLOG, 0, 0));
 
       int alignedCount = Arrays.stream(barrierCounts).min().orElseThrow();
       assertThat(
@@ -48,7 +48,7 @@ class BarrierAlignerTest {
   @Example
   void refusesABarrierOfAnyOtherCheckpoint() {
     assertThatThrownBy(
-            () -> createAligner(2).acceptMessage(1, new Progress(2, 0, new Pace(0, 0), 0)))
+            () -> createAligner(2).acceptMessage(1, new Progress(2, 0, new Pace(0, 0), 0, 0)))
         .hasMessage("Input 1 sent barrier 2, expected 1");
   }
 
@@ -56,22 +56,23 @@ class BarrierAlignerTest {
   void holdsOnlyTheLastOfConsecutiveWatermarks() {
     BarrierAligner aligner = createAligner(2);
     for (long barrier = 1; barrier <= 2; barrier++) {
-      aligner.acceptMessage(0, new Progress(barrier, 1000 * barrier, new Pace(0, 0), 0));
+      aligner.acceptMessage(0, new Progress(barrier, 1000 * barrier, new Pace(0, 0), 0, 0));
       for (int step = 1; step < 1000; step++)
         aligner.acceptMessage(
-            0, new Progress(Progress.NO_BARRIER, 1000 * barrier + step, new Pace(step, step), 0));
+            0,
+            new Progress(Progress.NO_BARRIER, 1000 * barrier + step, new Pace(step, step), 0, 0));
     }
 
-    aligner.acceptMessage(1, new Progress(1, 5000, Pace.NO_BACKLOG, 0));
-    aligner.acceptMessage(1, new Progress(2, 5000, Pace.NO_BACKLOG, 0));
+    aligner.acceptMessage(1, new Progress(1, 5000, Pace.NO_BACKLOG, 0, 0));
+    aligner.acceptMessage(1, new Progress(2, 5000, Pace.NO_BACKLOG, 0, 0));
 
     assertThat(merged.size()).isEqualTo(4);
     assertThat(merged)
         .containsExactly(
-            new Progress(1, 1000, new Pace(0, 0), 0),
-            new Progress(Progress.NO_BARRIER, 1999, new Pace(999, 999), 0),
-            new Progress(2, 2000, new Pace(0, 0), 0),
-            new Progress(Progress.NO_BARRIER, 2999, new Pace(999, 999), 0));
+            new Progress(1, 1000, new Pace(0, 0), 0, 0),
+            new Progress(Progress.NO_BARRIER, 1999, new Pace(999, 999), 0, 0),
+            new Progress(2, 2000, new Pace(0, 0), 0, 0),
+            new Progress(Progress.NO_BARRIER, 2999, new Pace(999, 999), 0, 0));
   }
 
   private BarrierAligner createAligner(int inputCount) {

@@ -31,7 +31,7 @@ class BatchFormatTest {
   @Property(seed = "1", tries = 200)
   void readsBackEveryRecordWithItsKeyAndPosition(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    BatchReader reader = new BatchReader();
+    BatchReader reader = new BatchReader(false);
     Entry previous = new Entry(RecordPosition.NONE, RecordPosition.NONE, Long.MIN_VALUE, "", "");
     for (int batchIndex = 0; batchIndex < 3; batchIndex++) {
       List<Entry> entries = new ArrayList<>();
@@ -63,7 +63,7 @@ class BatchFormatTest {
 
   @Example
   void detectsACodecThatReadsAnotherLengthThanWasWritten() {
-    BatchReader reader = new BatchReader();
+    BatchReader reader = new BatchReader(false);
     reader.openBatch(writeBatch(List.of(new Entry(0, 0, 0, "key", "more than eight bytes"))));
     reader.readGroup(STORE);
     Codecs.LONG.readValue(reader.openRecord(0, new RecordPosition()));

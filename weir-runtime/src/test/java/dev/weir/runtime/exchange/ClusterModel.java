@@ -244,7 +244,7 @@ final class ClusterModel {
 
     private void sendProgress(long barrier) {
       exchange.sendProgress(
-          shuffle, input, takeBatches(), new Progress(barrier, nowNanos, Pace.NO_BACKLOG, 0));
+          shuffle, input, takeBatches(), new Progress(barrier, nowNanos, Pace.NO_BACKLOG, 0, 0));
     }
 
     private List<Batch> takeBatches() {

@@ -132,16 +132,20 @@ class FrameCodecTest {
     int task = random.nextInt(4096);
     byte[] bytes = new byte[60];
     random.nextBytes(bytes);
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(5)) {
       case 0 -> new Batch(task, bytes, random.nextInt(30), random.nextInt(30));
       case 1 -> new Credit(createCount(random), task);
       case 2 -> new ExchangeMessage.CreditRequest();
+      case 3 ->
+          new ExchangeMessage.OrderStatus(
+              createCount(random), createCount(random), createCount(random), 3, task);
       default ->
           new Progress(
               createCount(random),
               random.nextLong(),
               new Pace(random.nextLong(), random.nextLong()),
-              task);
+              task,
+              createCount(random));
     };
   }
 

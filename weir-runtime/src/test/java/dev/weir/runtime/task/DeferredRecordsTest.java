@@ -47,7 +47,7 @@ class DeferredRecordsTest {
         DeferredRecords.Entry<Integer> entry = deferred.removeRecord(key);
         int value = entry.record();
         assertThat(entry)
-            .isEqualTo(new DeferredRecords.Entry<>(value, 1, key.get(0), value, -value));
+            .isEqualTo(new DeferredRecords.Entry<>(value, 1, key.get(0), value, -value, 0));
         appendRecord(processedByKey, key.get(0), value);
       }
     }

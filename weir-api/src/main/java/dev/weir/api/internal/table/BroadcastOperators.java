@@ -69,7 +69,8 @@ public final class BroadcastOperators {
         listFunctionNames(schema.name()).getFirst(),
         List.of(new Port(sourceNodeIndex, null), new Port(sourceNodeIndex, SourceNode.TABLE_START)),
         new Partitioning<>(new LongKeySelector<>(_ -> 0), Codecs.LONG, codec),
-        registry -> new StoreFunction<>(schema, maxBytes, registry));
+        registry -> new StoreFunction<>(schema, maxBytes, registry),
+        false);
   }
 
   private static void writeHistory(RereadHistory history, BinaryOutput output) {
@@ -101,7 +102,8 @@ public final class BroadcastOperators {
         List.of(input),
         new Partitioning<>(
             new LongKeySelector<Delivery<K, V>>(Delivery::workerKey), Codecs.LONG, codec),
-        _ -> new ReplicaFunction<>(schema));
+        _ -> new ReplicaFunction<>(schema),
+        false);
   }
 
   /** Sends all saved rows before an attempt's first change, because replicas start empty. */

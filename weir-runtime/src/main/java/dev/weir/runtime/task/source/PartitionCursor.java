@@ -150,6 +150,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   private void movePosition(long offset) {
+    position.advanceSequence();
     position.moveTo(partition, offset, clock.getWatermark());
     position.expiryLimit = clock.getExpiryLimit();
   }

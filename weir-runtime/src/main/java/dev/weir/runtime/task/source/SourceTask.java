@@ -8,6 +8,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.Pace;
 import dev.weir.runtime.operator.Operator;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * read and its watermark is held.
  */
 public final class SourceTask<T> extends Task {
-  private static final int MAX_READ_RECORD_COUNT = 2048;
+  static final int MAX_READ_RECORD_COUNT = 2048;
   private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** How far partitions may differ at the start and at the end of a replay. */
@@ -52,6 +53,7 @@ public final class SourceTask<T> extends Task {
   private final Supplier<Pace> paceSupplier;
   private final List<PartitionCursor<T>> cursors = new ArrayList<>();
   private final CatchUpTracker catchUp;
+  private final @Nullable SourceSequencer sequencer;
   private volatile @Nullable SourceReader<T> reader;
   private volatile @Nullable String outage;
   private volatile boolean isOutageDue;
@@ -82,6 +84,7 @@ public final class SourceTask<T> extends Task {
             assignment.restoredWatermark(),
             REPLAY_TOLERANCE.toMillis());
     paceSupplier = environment.exchange().createPaceSupplier(stage);
+    sequencer = SourceSequencer.createSequencer(environment, position, stage, task);
     int nodeIndex = environment.plan().getNodeIndex(stage);
     Operator<Object> consumer = chain.connectConsumers(new Port(nodeIndex, null));
     outputs = new OperatorOutputs<>(chain, nodeIndex);
@@ -182,6 +185,22 @@ public final class SourceTask<T> extends Task {
 
   @Override
   protected boolean runStep() throws IOException {
+    if (sequencer == null) return readInput();
+    sequencer.updateWindow(getNanos());
+    boolean hasProgress = readInput();
+    if (sequencer.isAnnouncementDue(hasProgress, getNanos()))
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER);
+    return hasProgress;
+  }
+
+  @Override
+  protected @Nullable Channel findBlockedChannel() {
+    return sequencer != null && sequencer.isBlocked() && !isFinished
+        ? sequencer.getSlowestChannel()
+        : super.findBlockedChannel();
+  }
+
+  private boolean readInput() throws IOException {
     if (isTableStartDue) {
       isTableStartDue = false;
       outputs.emitRecord(SourceNode.TABLE_START, SourceNode.TABLE_START);
@@ -199,7 +218,10 @@ public final class SourceTask<T> extends Task {
     advanceTracker.sampleEndOffsets();
     if (isWaitingForTables()) return false;
     if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
-    boolean hasProgress = !isBackPressured(false) && readNextPartition(openReader, isDeferred);
+    boolean hasProgress =
+        !isBackPressured(false)
+            && (sequencer == null || !sequencer.isBlocked())
+            && readNextPartition(openReader, isDeferred);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
     return hasProgress || (isDeferred && !isBarrierDeferred());
   }
@@ -280,10 +302,14 @@ public final class SourceTask<T> extends Task {
     long startByteCount = chain.countShuffledBytes();
     int count;
     try {
-      count = cursor.readRecords(openReader, computeReadCount(cursor));
+      int maxCount = computeReadCount(cursor);
+      count =
+          cursor.readRecords(
+              openReader, sequencer == null ? maxCount : sequencer.beginRead(maxCount));
     } catch (JobHaltedException halt) {
       throw adaptHalt(halt);
     }
+    if (sequencer != null) sequencer.endRead();
     recordCount += count;
     if (cursor.getWatermark() > previousWatermark) advanceTracker.recordAdvance();
     if (count > 0)
@@ -383,6 +409,7 @@ public final class SourceTask<T> extends Task {
 
   @Override
   protected void flushProgress() {
+    if (sequencer != null) sequencer.flushRecords(getNanos());
     sendProgress(ExchangeMessage.Progress.NO_BARRIER);
   }
 
@@ -392,6 +419,7 @@ public final class SourceTask<T> extends Task {
       watermark = Math.min(watermark, cursor.getWatermark());
     if (isWaitingForTables()) watermark = Long.MIN_VALUE;
     sentPace = computePace();
+    if (sequencer != null) sequencer.announceFrontier(getNanos());
     chain.sendProgress(barrier, isTable ? Long.MAX_VALUE : watermark, sentPace);
   }
 
