@@ -231,7 +231,7 @@ final class HeapReservationTest {
   private void runWithCapacities(List<Integer> capacities, Runnable script) {
     run = new CopyingCluster(capacities.size());
     for (int index = 0; index < capacities.size(); index++)
-      run.cluster.setWorkerHeap("worker" + index, 2L * capacities.get(index) << 20);
+      run.cluster.setWorkerHeap("worker" + index, (2L * capacities.get(index)) << 20);
     run.runScript(
         () -> {
           run.addNumbers(1000, Duration.ofSeconds(100));

@@ -48,7 +48,7 @@ final class JobSpecTest {
           run.addNumbers(10, Duration.ofMillis(1));
           if (!command.equals("submit")) run.submitJob(2);
           if (command.equals("resume")) run.sendRequest(control -> control.stopJob(JOB_NAME));
-          startWithoutWorker(command);
+          var _ = startWithoutWorker(command);
           run.cluster.restartNode(run.getLeaderName(), Duration.ofHours(1));
           run.sleepFor(DELAY.multipliedBy(3));
 
@@ -68,7 +68,7 @@ final class JobSpecTest {
           startJob();
           SimulatedSink emptyOutput = run.cluster.addSink(new SimulatedSink.Settings(1, false, 1));
           run.sinksByDirectory.put("/next", emptyOutput);
-          startWithoutWorker("upgrade");
+          var _ = startWithoutWorker("upgrade");
           run.cluster.restartNode(run.getLeaderName(), Duration.ofHours(1));
           run.sleepFor(DELAY.multipliedBy(3));
 
