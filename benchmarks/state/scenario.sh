@@ -54,21 +54,15 @@ wait_until_published() {
   done
 }
 
-# age_state HISTORY READING_COUNT PARALLELISM: leaves a savepoint of the job "history".
-age_state() {
-  "$weir" submit meter --cluster "$cluster" --parallelism "$3" --name history --input "$1" \
-    --output "discard://$directory/commit.json"
-  while (($(get_job history .consumed_offset_count) < $2)); do
-    get_job history '"aging: \(.consumed_offset_count) readings, \(.checkpoints[-1].state_byte_count) bytes"'
-    sleep 15
-  done
-  "$weir" stop history --cluster "$cluster"
-  find "$cluster/local" -type f -name 'data_*' -delete # The stopped job's cache would double the disk use.
+# import_history HISTORY PARALLELISM: builds the import "history".
+import_history() {
+  "$weir" state import meter --snapshots s3://weir/snapshots --name history --parallelism "$2" \
+    --totals "$1" --windows "$1" --input "$input" --output "$output"
 }
 
-# continue_aged_state PARALLELISM: starts the job "meter" from that savepoint, on $input.
-continue_aged_state() {
-  "$weir" submit meter --cluster "$cluster" --parallelism "$1" --replace-input --input "$input" \
-    --output "$output" --from-savepoint "history:$(get_job history '.savepoints[-1]')"
+# continue_history PARALLELISM: starts the job "meter" from that import, on $input.
+continue_history() {
+  "$weir" submit meter --cluster "$cluster" --parallelism "$1" --input "$input" --output "$output" \
+    --from-import history
   until [[ $(get_job meter '.checkpoints | length') -ge 3 ]]; do sleep 2; done
 }

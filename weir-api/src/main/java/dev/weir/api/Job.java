@@ -1,5 +1,7 @@
 package dev.weir.api;
 
+import java.util.List;
+
 /**
  * A streaming job. A jar lists its jobs in {@code META-INF/services/dev.weir.api.Job}.
  *
@@ -16,4 +18,9 @@ public interface Job {
    * @throws ConfigurationException if an argument is missing or invalid
    */
   Pipeline buildPipeline(JobArguments arguments);
+
+  /** Returns the rows from which {@code weir state import} builds the job's first state. */
+  default List<ImportInput<?>> listImportInputs(JobArguments arguments) {
+    return List.of();
+  }
 }

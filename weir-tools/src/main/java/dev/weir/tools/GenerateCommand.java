@@ -129,7 +129,7 @@ public final class GenerateCommand implements Callable<Integer> {
       names = "--history",
       paramLabel = "URI",
       description =
-          "Continue a generate:// input. It sets the meters, partitions, seed, skew, start, step and late span.")
+          "Continue an imported generate:// history. It sets the meters, partitions, seed, skew, start, step and late span.")
   @Nullable String historyUri;
 
   @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")

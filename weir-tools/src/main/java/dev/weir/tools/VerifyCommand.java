@@ -49,7 +49,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--history",
       paramLabel = "URI",
-      description = "The generate:// input of the job whose savepoint this job started from.")
+      description = "The generate:// location of the import that the job started from.")
   @Nullable String historyUri;
 
   @Option(

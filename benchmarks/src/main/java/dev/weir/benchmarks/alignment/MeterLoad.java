@@ -107,8 +107,7 @@ record MeterLoad(History history, int rate, Duration fetchDelay) implements Load
     InputReader input = new GeneratedInput(firstRound, List.of());
     long[] counts = new long[input.countPartitions()];
     for (int partition = 0; partition < counts.length; partition++)
-      counts[partition] =
-          input.scanPartition(partition, (_, _) -> {}) - firstRound.countFinalHeartbeats();
+      counts[partition] = input.scanPartition(partition, (_, _) -> {});
     return counts;
   }
 

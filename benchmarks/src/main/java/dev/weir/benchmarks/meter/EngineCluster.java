@@ -123,10 +123,6 @@ final class EngineCluster implements AutoCloseable, LiveEngine.Instance {
         directory.getLocalDirectory(workerName + "-lost-" + System.nanoTime()));
   }
 
-  void deleteDisks() throws IOException {
-    PathUtils.deleteDirectory(directory.getLocalDirectory(""));
-  }
-
   /**
    * Sums all processes since their start. One that has ended counts with its value at the last
    * call.

@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Option;
     description = "Hold a live load on a cluster with MinIO, and lose a worker just before a save.")
 final class FailureBenchmark extends PacedScenario {
   static final String JOB_NAME = "meter";
-  private static final String HISTORY_JOB_NAME = "history";
+  private static final String IMPORT_NAME = "history";
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -96,7 +97,7 @@ final class FailureBenchmark extends PacedScenario {
   @Option(
       names = "--aged-windows",
       paramLabel = "N",
-      description = "First age the state by this many windows of each meter.")
+      description = "First import this many windows of each meter.")
   int agedWindowCount;
 
   @Option(
@@ -109,7 +110,7 @@ final class FailureBenchmark extends PacedScenario {
       names = "--save-aged",
       paramLabel = "DIR",
       description =
-          "Only age the state, and keep the servers' and workers' data in this new directory.")
+          "Only import the state, and keep the servers' and workers' data in this new directory.")
   @Nullable Path savedImageDirectory;
 
   @Option(
@@ -181,7 +182,8 @@ final class FailureBenchmark extends PacedScenario {
         .addValue("aged_windows", (long) agedWindowCount * meterCount)
         .addValue("late", lateFraction);
 
-    try (EngineCluster cluster = startCluster(testbed)) {
+    String snapshots = testbed.startMinio();
+    try (EngineCluster cluster = startCluster(testbed, snapshots)) {
       Workload workload =
           new Workload(
               fleet,
@@ -191,11 +193,10 @@ final class FailureBenchmark extends PacedScenario {
               Duration.ofDays(30));
       if (agedWindowCount > 0) {
         History history = new History(fleet, new Schedule(start, WINDOW), agedWindowCount);
-        if (imageDirectory == null)
-          jobFlags.addAll(
-              List.of(
-                  "--from-savepoint=" + ageState(testbed, cluster, history, report),
-                  "--replace-input"));
+        if (imageDirectory == null) {
+          importHistory(testbed, snapshots, history, jobFlags, report);
+          jobFlags.add("--from-import=" + IMPORT_NAME);
+        }
         verifyFlags.add("--history=" + history);
         workload = Workload.continueHistory(history, dirtyFraction, lateFraction);
       }
@@ -220,34 +221,39 @@ final class FailureBenchmark extends PacedScenario {
     testbed.verifyOutput(verifyFlags, secondChecker);
   }
 
-  private EngineCluster startCluster(Testbed testbed) throws IOException, InterruptedException {
+  private EngineCluster startCluster(Testbed testbed, String snapshots)
+      throws IOException, InterruptedException {
     List<String> flags = new ArrayList<>(clusterFlags);
     flags.addAll(
         List.of(
             "--coordinators=2",
-            "--snapshots=" + testbed.startMinio(),
+            "--snapshots=" + snapshots,
             "--worker-memory=" + workerMemory,
             "--fault-trigger=" + testbed.getRunDirectory().resolve("fault")));
     return new EngineCluster(testbed, workerCount, flags);
   }
 
-  /** Runs {@code history} through a job of its own, and returns that job's savepoint. */
-  private String ageState(Testbed testbed, EngineCluster cluster, History history, Report report)
+  /** Passes only those of {@code jobFlags} on which the import depends. */
+  private static void importHistory(
+      Testbed testbed, String snapshots, History history, List<String> jobFlags, Report report)
       throws IOException, InterruptedException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "state",
+                "import",
+                JOB_NAME,
+                "--snapshots=" + snapshots,
+                "--name=" + IMPORT_NAME,
+                "--totals=" + history,
+                "--windows=" + history));
+    Pattern.compile("--(input|output|parallelism|time-zone|retention)[= ]\\S+")
+        .matcher(String.join(" ", jobFlags))
+        .results()
+        .forEach(flag -> arguments.add(flag.group().replace(' ', '=')));
     long startNanos = System.nanoTime();
-    cluster.submitJob(
-        addEngineFlags(
-            "--name=" + HISTORY_JOB_NAME,
-            "--input=" + history,
-            "--output=discard://" + testbed.getRunDirectory().resolve("history-commit.json")));
-    cluster.waitUntil(HISTORY_JOB_NAME, job -> job.consumedOffsetCount() >= history.countRecords());
-    long savepoint = cluster.getClient().stopJob(HISTORY_JOB_NAME);
-    report.addValue("aging_seconds", (System.nanoTime() - startNanos) / 1e9);
-    // The next job cannot use this job's local copies.
-    cluster.killProcesses("worker");
-    cluster.deleteDisks();
-    cluster.startProcesses();
-    return HISTORY_JOB_NAME + ":" + savepoint;
+    testbed.runEngineCommand(arguments);
+    report.addValue("import_seconds", (System.nanoTime() - startNanos) / 1e9);
   }
 
   /**

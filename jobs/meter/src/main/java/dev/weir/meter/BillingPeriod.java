@@ -4,7 +4,10 @@ import java.time.Instant;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A calendar month that a valid timestamp can fall in, in any time zone.
@@ -21,9 +24,18 @@ public record BillingPeriod(int index, String name, long archiveTime) {
       IntStream.rangeClosed(0, computeIndex(LAST_MONTH))
           .mapToObj(BillingPeriod::createPeriod)
           .toArray(BillingPeriod[]::new);
+  private static final Map<String, BillingPeriod> PERIODS_BY_NAME =
+      Stream.of(PERIODS).collect(Collectors.toMap(BillingPeriod::name, period -> period));
 
   public static BillingPeriod fromIndex(int index) {
     return PERIODS[index];
+  }
+
+  /** Returns the period with this {@link #name}, or throws {@link IllegalArgumentException}. */
+  static BillingPeriod parseName(String name) {
+    BillingPeriod period = PERIODS_BY_NAME.get(name);
+    if (period != null) return period;
+    throw new IllegalArgumentException("period is not YYYY-MM from 1999-12 to 2100-01");
   }
 
   static BillingPeriod fromMonth(YearMonth month) {

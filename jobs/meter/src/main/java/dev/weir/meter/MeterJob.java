@@ -3,6 +3,7 @@ package dev.weir.meter;
 import dev.weir.api.Connectors;
 import dev.weir.api.Durations;
 import dev.weir.api.FunctionStream;
+import dev.weir.api.ImportInput;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
@@ -10,6 +11,7 @@ import dev.weir.api.SourceStream;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.KafkaOptions;
+import java.util.List;
 
 /**
  * The job of docs/meter-job.md.
@@ -72,5 +74,10 @@ public final class MeterJob implements Job {
         .unionWith(meters.getSideOutput(RejectedRow.TAG))
         .writeAppends("rejected", RejectedRow.FORMAT);
     return pipeline;
+  }
+
+  @Override
+  public List<ImportInput<?>> listImportInputs(JobArguments arguments) {
+    return MeterImport.listInputs(MeterParameters.parseArguments(arguments));
   }
 }

@@ -17,7 +17,16 @@ record Reading(long meterId, long feederId, long timestamp, long receivedAt, int
         "the magnitude of energy_milliwh exceeds " + MAX_ENERGY_MILLIWH);
   }
 
-  private static void checkArgument(boolean isValid, String violation) {
+  /** Checks the sums of {@code readingCount} valid readings. */
+  static void checkEnergySums(long importMilliwh, long exportMilliwh, int readingCount) {
+    checkArgument(
+        importMilliwh >= 0 && exportMilliwh >= 0, "import_milliwh or export_milliwh is negative");
+    checkArgument(
+        importMilliwh <= (long) readingCount * MAX_ENERGY_MILLIWH - exportMilliwh,
+        "import_milliwh + export_milliwh exceeds reading_count * " + MAX_ENERGY_MILLIWH);
+  }
+
+  static void checkArgument(boolean isValid, String violation) {
     if (!isValid) throw new IllegalArgumentException(violation);
   }
 

@@ -22,7 +22,6 @@ import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.RowStream;
-import dev.weir.tools.load.History;
 import dev.weir.tools.load.RecordEncoding;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -336,7 +335,7 @@ class MeterEndToEndTest {
 
   /** The bills of January get no further reading, and need more than one checkpoint. */
   @Test
-  void agedStateContinuesInEachSink() throws Exception {
+  void importedStateContinuesInEachSink() throws Exception {
     String history =
         "generate://?meters=5000&rounds=200&partitions=4&skew=0.3&start=2027-01-30T00:00:00Z";
     String cluster = "--cluster=" + directory.resolve("cluster");
@@ -354,28 +353,21 @@ class MeterEndToEndTest {
     try (PostgresServer postgres = PostgresServer.start();
         var _ = startCluster(2, environment)) {
       Files.writeString(directory.resolve("pgpass"), "*:*:*:*:" + postgres.getPassword());
-      Path commitFile = directory.resolve("commit.json");
-      try (WeirProcess aging =
-          startWeir(
-              "submit",
+      runWeir(
+              "state",
+              "import",
               "meter",
-              cluster,
+              flags,
+              "--output=unused",
+              "--snapshots",
+              directory.resolve("cluster/snapshots"),
               "--name=history",
-              "--input",
+              "--totals",
               history,
-              "--output=discard://" + commitFile,
-              limit,
-              "--checkpoint-interval=200ms",
-              "--wait")) {
-        aging.waitUntil(
-            () ->
-                runWeir("status", cluster, "--json")
-                    .output()
-                    .contains(
-                        "\"consumed_offset_count\":" + History.parseUri(history).countRecords()));
-      }
-      String savepoint =
-          runWeir("stop", "history", cluster).output().replaceFirst("(?s).*(history:\\d+).*", "$1");
+              "--windows",
+              history,
+              "--parallelism=3")
+          .assertSuccess();
       List<String> outputs =
           List.of(
               resolveTopic("aged-output"),
@@ -391,9 +383,7 @@ class MeterEndToEndTest {
                 flags,
                 "--output",
                 output,
-                "--from-savepoint",
-                savepoint,
-                "--replace-input",
+                "--from-import=history",
                 "--parallelism=5",
                 "--bounded",
                 "--wait")

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -80,6 +81,21 @@ public interface Source<T> {
    */
   default RereadHistory getRereadHistory(PartitionPosition position) {
     return RereadHistory.EMPTY;
+  }
+
+  /** Describes the partition that starts at {@code start} for messages, without secrets. */
+  default String describePartition(PartitionPosition start) {
+    return describeLocation() + ", partition " + start.partition();
+  }
+
+  /** Returns the line number of a record, if the partition is text. May read all of it. */
+  default OptionalLong findLineNumber(PartitionPosition start, long offset) throws IOException {
+    return OptionalLong.empty();
+  }
+
+  /** Returns the watermark of an import that reads this source, if the source determines it. */
+  default OptionalLong findImportWatermark() {
+    return OptionalLong.empty();
   }
 
   /** Returns whether every partition has an end, and no partition is ever added. */

@@ -113,6 +113,12 @@ public final class SubmitCommands {
     private @Nullable String savepoint;
 
     @Option(
+        names = "--from-import",
+        paramLabel = "NAME",
+        description = "Start with a copy of the state that weir state import has built.")
+    private @Nullable String importName;
+
+    @Option(
         names = "--replace-input",
         description = "With --from-savepoint: read the input from its start.")
     private boolean isInputReplaced;
@@ -148,11 +154,14 @@ public final class SubmitCommands {
 
     private @Nullable SavepointOrigin parseOrigin() {
       if (savepoint == null) {
-        if (!isInputReplaced && !isOldOutputIgnored) return null;
+        if (!isInputReplaced && !isOldOutputIgnored)
+          return importName == null ? null : SavepointOrigin.forImport(importName);
         throw new ConfigurationException(
             (isInputReplaced ? "--replace-input" : "--ignore-old-output")
                 + " needs --from-savepoint");
       }
+      if (importName != null)
+        throw new ConfigurationException("--from-import cannot be given with --from-savepoint");
       Matcher matcher = SAVEPOINT_PATTERN.matcher(savepoint);
       if (!matcher.matches()) {
         throw new ConfigurationException(

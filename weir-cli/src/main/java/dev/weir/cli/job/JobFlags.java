@@ -3,14 +3,17 @@ package dev.weir.cli.job;
 import dev.weir.api.ConfigurationException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** Parses the arguments that the command does not know into the job's flags. */
-final class JobFlags {
+public final class JobFlags {
   private JobFlags() {}
 
   /** Accepts {@code --name value}, {@code --name=value}, and {@code --name} for {@code true}. */
-  static Map<String, String> parseFlags(List<String> arguments) {
+  public static Map<String, String> parseFlags(List<String> arguments) {
     Map<String, String> flags = new TreeMap<>();
     for (int index = 0; index < arguments.size(); index++) {
       String argument = arguments.get(index);
@@ -30,5 +33,17 @@ final class JobFlags {
       }
     }
     return flags;
+  }
+
+  /** Refuses an option of {@code spec} that was given, and is among the job's {@code readNames}. */
+  public static void checkFlagsUnambiguous(CommandSpec spec, Set<String> readNames) {
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      String flag = option.longestName();
+      if (readNames.contains(flag.substring(2))) {
+        throw new ConfigurationException(
+            "%s is a flag of %s, so it cannot reach the job, which reads it too. Rename the job's flag."
+                .formatted(flag, spec.qualifiedName()));
+      }
+    }
   }
 }

@@ -27,7 +27,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.ISetter;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Model.UnmatchedArgsBinding;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -213,14 +212,6 @@ public final class JobOptions {
    * reads too, since the job would get its default instead.
    */
   public void checkFlagsUnambiguous() {
-    CommandSpec spec = Objects.requireNonNull(command);
-    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
-      String flag = option.longestName();
-      if (readNames.contains(flag.substring(2))) {
-        throw new ConfigurationException(
-            "%s is a flag of %s, so it cannot reach the job, which reads it too. Rename the job's flag."
-                .formatted(flag, spec.qualifiedName()));
-      }
-    }
+    JobFlags.checkFlagsUnambiguous(Objects.requireNonNull(command), readNames);
   }
 }

@@ -15,6 +15,7 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,12 @@ public final class RunCommand implements Callable<Integer> {
   private boolean isUpgrade;
 
   @Option(
+      names = "--from-import",
+      paramLabel = "NAME",
+      description = "Start with a copy of the state that weir state import has built.")
+  private @Nullable String importName;
+
+  @Option(
       names = "--http-port",
       paramLabel = "PORT",
       description = "Serve the API and dashboard on loopback, for commands with --cluster STATE.")
@@ -67,6 +74,7 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (httpPort != null) Ranges.checkPort("--http-port", httpPort);
+    SavepointOrigin origin = importName == null ? null : SavepointOrigin.forImport(importName);
     Optional<JobJar> jar = options.readJar();
     JobDefinition definition = options.captureDefinition(jobType, jar);
     JobSettings defaults = JobOptions.createDefaultSettings(resources.getCoreCount());
@@ -104,7 +112,7 @@ public final class RunCommand implements Callable<Integer> {
       try {
         runJob(
             engine.getControl(),
-            new JobSubmission(jobType, definition, settings, isUpgrade, null),
+            new JobSubmission(jobType, definition, settings, isUpgrade, origin),
             terminationSavepoint);
       } finally {
         engine.collectDefinitions();

@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 /** {@code weir state}. */
 @Command(
-    description = "Read one key's state, or verify a job's latest saved checkpoint.",
-    subcommands = {GetCommand.class, InspectCommand.class})
+    description = "Read, verify or import a job's state.",
+    subcommands = {GetCommand.class, InspectCommand.class, ImportCommand.class})
 public final class StateCommand {}

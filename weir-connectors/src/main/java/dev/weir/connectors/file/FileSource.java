@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -59,6 +60,17 @@ public final class FileSource<T> implements Source<T> {
   @Override
   public String describeLocation() {
     return inputPath.toString();
+  }
+
+  @Override
+  public String describePartition(PartitionPosition start) {
+    return resolveFile(FilePosition.parseDetails(start)).toString();
+  }
+
+  @Override
+  public OptionalLong findLineNumber(PartitionPosition start, long offset) throws IOException {
+    return OptionalLong.of(
+        LineNumbers.findLineNumber(verifyFile(FilePosition.parseDetails(start)), format, offset));
   }
 
   @Override
@@ -293,8 +305,12 @@ public final class FileSource<T> implements Source<T> {
     }
   }
 
+  private Path resolveFile(FilePosition savedFile) {
+    return Files.isDirectory(inputPath) ? inputPath.resolve(savedFile.fileName()) : inputPath;
+  }
+
   private InputFile verifyFile(FilePosition savedFile) throws IOException {
-    Path path = Files.isDirectory(inputPath) ? inputPath.resolve(savedFile.fileName()) : inputPath;
+    Path path = resolveFile(savedFile);
     try {
       FileFingerprint saved = savedFile.fingerprint();
       FileFingerprint known = verifiedFingerprints.getOrDefault(savedFile.fileName(), saved);

@@ -157,7 +157,8 @@ public final class GarbageFinder {
     return savepoints.findDamage();
   }
 
-  static Set<String> readReferences(ObjectStore objects, String manifestName) throws IOException {
+  public static Set<String> readReferences(ObjectStore objects, String manifestName)
+      throws IOException {
     Set<String> names = new HashSet<>(List.of(manifestName));
     CheckpointManifest manifest = CheckpointManifest.FORMAT.readDocument(objects, manifestName);
     for (StateHandle handle : manifest.streamHandles().toList())

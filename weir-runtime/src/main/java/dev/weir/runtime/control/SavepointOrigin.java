@@ -1,5 +1,8 @@
 package dev.weir.runtime.control;
 
+import dev.weir.api.ConfigurationException;
+import java.util.regex.Pattern;
+
 /**
  * A savepoint of another job. Its objects are copied.
  *
@@ -11,4 +14,22 @@ package dev.weir.runtime.control;
  *     output does not end exactly at {@code checkpoint}
  */
 public record SavepointOrigin(
-    String jobName, long checkpoint, boolean isInputReplaced, boolean isOldOutputIgnored) {}
+    String jobName, long checkpoint, boolean isInputReplaced, boolean isOldOutputIgnored) {
+
+  /** Starts the job id of an import. No job's name or id starts with an underscore. */
+  public static final String IMPORT_ID_PREFIX = "_import-";
+
+  private static final Pattern IMPORT_NAME_PATTERN = Pattern.compile("[\\w-]{1,63}");
+
+  /** An import is the only checkpoint of a job that has no record, and has read no input. */
+  public static SavepointOrigin forImport(String importName) {
+    if (!IMPORT_NAME_PATTERN.matcher(importName).matches())
+      throw new ConfigurationException(
+          "Invalid import name: expected 1 to 63 letters, digits, '-' or '_'");
+    return new SavepointOrigin(
+        IMPORT_ID_PREFIX + importName,
+        /* checkpoint= */ 1,
+        /* isInputReplaced= */ true,
+        /* isOldOutputIgnored= */ false);
+  }
+}

@@ -3,30 +3,18 @@ package dev.weir.tools.load;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.Durations;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * The input {@code generate://?meters=..&rounds=..}: clean rounds, and then heartbeats in each
- * partition, 15 s apart, that close every window. Any of its readings can be recomputed from the
- * seed.
+ * The location {@code generate://?meters=..&rounds=..}: rounds of clean readings, any of which can
+ * be recomputed from the seed.
  */
 public record History(Fleet fleet, Schedule schedule, int roundCount) {
-  /** The range of allowed delays under which every reading is on time and every window closes. */
-  public static final Duration MIN_ALLOWED_DELAY = Duration.ofSeconds(15);
-
-  public static final Duration MAX_ALLOWED_DELAY = Duration.ofMinutes(5);
-
-  /** The range of nonzero clock confirmations under which the clocks reach the last heartbeat. */
-  public static final Duration MIN_CLOCK_CONFIRMATION = Duration.ofSeconds(15);
-
-  public static final Duration MAX_CLOCK_CONFIRMATION = Duration.ofMinutes(4);
-
   private static final String PREFIX = "generate://?";
-  private static final long WINDOW_MILLIS = 900_000;
+  static final long WINDOW_MILLIS = 900_000;
 
   public History {
     if (roundCount < 1)
@@ -83,22 +71,12 @@ public record History(Fleet fleet, Schedule schedule, int roundCount) {
     }
   }
 
-  /** Returns the clock of the last heartbeat, from which later input continues. */
+  /**
+   * Returns the end of the last window: the watermark of an import, and the start of later input.
+   */
   public long computeEndTime() {
     long lastTimestamp = schedule.computeTimestamp(roundCount - 1);
-    return (lastTimestamp / WINDOW_MILLIS + 1) * WINDOW_MILLIS + MAX_ALLOWED_DELAY.toMillis();
-  }
-
-  /** Returns the number of heartbeats that follow the last round in each partition. */
-  public int countFinalHeartbeats() {
-    long lastIntervalEnd = schedule.computeTimestamp(roundCount - 1) + Schedule.READING_MILLIS;
-    return (int) ((computeEndTime() - lastIntervalEnd) / Schedule.READING_MILLIS);
-  }
-
-  /** Returns the sum of the partitions' end offsets. */
-  public long countRecords() {
-    return (long) fleet.meterCount() * roundCount
-        + (long) fleet.partitionCount() * countFinalHeartbeats();
+    return (lastTimestamp / WINDOW_MILLIS + 1) * WINDOW_MILLIS;
   }
 
   /** Returns the URI with every parameter. */

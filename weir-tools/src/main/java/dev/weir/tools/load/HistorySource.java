@@ -15,7 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Produces a {@link History} inside the engine. It is unbounded, so the watermark stays finite. */
+/**
+ * Produces the readings of a {@link History} inside the engine. It is unbounded, so the watermark
+ * stays finite.
+ */
 record HistorySource<T>(History history, InputFormat<T> format) implements Source<T> {
   @Override
   public String describeLocation() {
@@ -69,26 +72,21 @@ record HistorySource<T>(History history, InputFormat<T> format) implements Sourc
       int[] meters = Objects.requireNonNull(metersByPartition.get(partition));
       // A partition with no meter has a heartbeat in each round, so that its clock never jumps.
       int roundSize = Math.max(1, meters.length);
-      long heartbeatOffset = (long) roundSize * history.roundCount();
-      long lastOffset = heartbeatOffset + history.countFinalHeartbeats() - 1;
+      long recordCount = (long) roundSize * history.roundCount();
       long offset = offsets[partition];
       int index = (int) (offset % roundSize);
       long timestamp = history.schedule().computeTimestamp(offset / roundSize);
-      long endOffset =
-          Math.min(lastOffset + 1, offset + Math.min(maxRecordCount, roundSize - index));
+      long endOffset = Math.min(recordCount, offset + Math.min(maxRecordCount, roundSize - index));
       for (; offset < endOffset; offset++, index++) {
-        long receivedAt =
-            offset >= heartbeatOffset
-                ? history.computeEndTime() - (lastOffset - offset) * Schedule.READING_MILLIS
-                : Schedule.computeReceivedAt(timestamp, index, roundSize);
+        long receivedAt = Schedule.computeReceivedAt(timestamp, index, roundSize);
         values.reading =
-            offset >= heartbeatOffset || meters.length == 0
+            meters.length == 0
                 ? Reading.createHeartbeat(receivedAt)
                 : history.fleet().createReading(meters[index], timestamp, receivedAt);
         if (!passRecord(offset, consumer)) break;
       }
       offsets[partition] = offset;
-      return offset > lastOffset ? ReadStatus.CAUGHT_UP : ReadStatus.AVAILABLE;
+      return offset >= recordCount ? ReadStatus.CAUGHT_UP : ReadStatus.AVAILABLE;
     }
 
     private boolean passRecord(long offset, RecordConsumer<T> consumer) {

@@ -24,9 +24,13 @@ public record Rules(
   static final long WINDOW_MILLIS = 900_000;
 
   /** The billing period of a timestamp as {@code YYYYMM}, and whether it is in the peak hours. */
-  record Tariff(long period, boolean isPeak) {}
+  public record Tariff(long period, boolean isPeak) {}
 
   Tariff computeTariff(long timestamp) {
+    return computeTariff(timestamp, timeZone);
+  }
+
+  public static Tariff computeTariff(long timestamp, ZoneId timeZone) {
     ZonedDateTime time = Instant.ofEpochMilli(timestamp).atZone(timeZone);
     boolean isWeekend =
         time.getDayOfWeek() == DayOfWeek.SATURDAY || time.getDayOfWeek() == DayOfWeek.SUNDAY;

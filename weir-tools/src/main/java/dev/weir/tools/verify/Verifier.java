@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,7 +52,7 @@ public final class Verifier {
       int commitCount, long recordCount, long rowCount, long unpublishedRecordCount) {}
 
   /**
-   * Reads the commit records; {@code history} is the input that the job had before {@code input}.
+   * Reads the commit records; {@code history} is what the job had imported before {@code input}.
    */
   public Verifier(
       InputReader input,
@@ -268,7 +269,7 @@ public final class Verifier {
 
   /** Evaluates each feeder's minutes in time order. */
   private void emitAlarms(Digest digest, RowCollector collector) {
-    Set<Long> raisedFeeders = initialState.findRaisedFeeders();
+    Set<Long> raisedFeeders = new HashSet<>();
     List<Map.Entry<Digest.FeederMinute, Long>> minutes =
         new ArrayList<>(digest.feederEnergies.entrySet());
     minutes.sort(Comparator.comparingLong(entry -> entry.getKey().start()));

@@ -4,25 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobArguments;
-import dev.weir.api.source.FieldValues;
-import dev.weir.api.source.InputFormat;
-import dev.weir.api.source.InvalidRecordException;
-import dev.weir.api.source.ReadStatus;
-import dev.weir.api.source.RecordConsumer;
-import dev.weir.api.source.Source;
-import dev.weir.api.source.SourceReader;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.VerificationException;
-import dev.weir.tools.load.GeneratorConnectorFactory;
-import dev.weir.tools.load.History;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -171,61 +159,6 @@ class ClockModelTest {
     assertThatThrownBy(() -> model.applyRecord(reading, 1)).hasMessageContaining("future reading");
     applyHeartbeat(NOW + 300);
     assertThat(model.applyRecord(reading, 2)).isTrue();
-  }
-
-  @Test
-  void reachesEndTimeOfHistory() throws IOException {
-    Random random = new Random(1);
-    for (int index = 0; index < 500; index++) {
-      History history =
-          History.parseUri(
-              "generate://?partitions=1&meters=%d&rounds=%d&step=%ds"
-                  .formatted(
-                      random.nextInt(1, 5), random.nextInt(1, 70), 15 * random.nextInt(1, 80)));
-      long confirmation = index % 10 == 0 ? 0 : random.nextLong(15, 241);
-      model = new ClockModel(0, Long.MIN_VALUE, createRules(confirmation), Long.MAX_VALUE);
-
-      assertThat(applyHistory(history)).isEqualTo(history.countRecords());
-      assertThat(model.getWatermark() + 30_000)
-          .as("%s with confirmation=%ds", history, confirmation)
-          .isEqualTo(history.computeEndTime());
-    }
-  }
-
-  /** Applies the clocks of partition 0, and returns its record count. */
-  private long applyHistory(History history) throws IOException {
-    InputFormat<Reading> format =
-        new InputFormat<>() {
-          @Override
-          public List<String> getFieldNames() {
-            return Reading.FIELD_NAMES;
-          }
-
-          @Override
-          public Reading decodeFields(FieldValues values) throws InvalidRecordException {
-            return Reading.createHeartbeat(values.getLong(3));
-          }
-        };
-    RecordConsumer<Reading> consumer =
-        new RecordConsumer<>() {
-          @Override
-          public boolean acceptRecord(long recordOffset, Reading reading) {
-            return model.applyRecord(reading, recordOffset);
-          }
-
-          @Override
-          public boolean acceptInvalidRecord(long recordOffset, String detail) {
-            throw new AssertionError(detail);
-          }
-        };
-    Source<Reading> source =
-        new GeneratorConnectorFactory()
-            .createSource(history.toString(), format, new JobArguments(Map.of()));
-    try (SourceReader<Reading> reader =
-        source.openReader(source.discoverPartitions(List.of()), () -> {})) {
-      while (reader.readRecords(0, 3, consumer) == ReadStatus.AVAILABLE) {}
-      return reader.getPosition(0).offset();
-    }
   }
 
   /** Returns the clock after the heartbeat. */

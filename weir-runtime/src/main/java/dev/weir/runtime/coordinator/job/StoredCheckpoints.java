@@ -36,6 +36,12 @@ public final class StoredCheckpoints {
         JOB_ID_PATTERN.matcher(jobId).matches()
             ? listCheckpoints(store, jobId, epochMillis)
             : new TreeMap<>();
+    if (refs.isEmpty() && jobId.startsWith(SavepointOrigin.IMPORT_ID_PREFIX)) {
+      throw new RequestException(
+          RequestException.Reason.NOT_FOUND,
+          "The snapshot store has no complete import %s. Run or repeat weir state import, with this job's store as --snapshots."
+              .formatted(jobId.substring(SavepointOrigin.IMPORT_ID_PREFIX.length())));
+    }
     if (refs.isEmpty()) {
       throw new RequestException(
           RequestException.Reason.NOT_FOUND,

@@ -1,0 +1,146 @@
+package dev.weir.cli.state;
+
+import static dev.weir.cli.testing.OutputRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.Weir;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MeterImportTest extends ProcessTest {
+  private static final long WATERMARK = Instant.parse("2021-02-01T12:00:00Z").toEpochMilli();
+  private static final long WINDOW = 900_000;
+  private static final long DAY = 96 * WINDOW;
+  private static final String FLAGS = " --input readings.csv --output output --retention 2d";
+  private static final String IMPORT =
+      "state import meter --snapshots state/snapshots --name old --parallelism 2" + FLAGS;
+  private static final String FILE_IMPORT =
+      IMPORT + " --watermark 2021-02-01T12:00:00Z --totals totals.csv --windows windows.csv";
+  private static final String RUN = "run meter --directory state --from-import old" + FLAGS;
+  private static final String TOTALS_HEADER =
+      "meter_id,period,import_milliwh,peak_import_milliwh,export_milliwh,reading_count";
+  private static final String WINDOWS_HEADER =
+      "meter_id,window_start,revision,import_milliwh,export_milliwh,reading_count,reading_mask";
+  private static final String READINGS_HEADER =
+      "meter_id,feeder_id,timestamp,received_at,energy_milliwh";
+
+  @Test
+  void appliesRulesToImportedWindows() throws Exception {
+    long lastWindow = WATERMARK - WINDOW;
+    long januaryWindow = WATERMARK - DAY;
+    long expiredWindow = WATERMARK - 2 * DAY - WINDOW;
+    writeFile(
+        "totals.csv",
+        TOTALS_HEADER,
+        "1,2021-02,1000,100,10,500",
+        "1,2021-01,2000,200,20,600",
+        "2,2021-02,70,0,0,7");
+    String row =
+        "{\"meter_id\":1,\"window_start\":%d,\"revision\":%d,\"import_milliwh\":%d,\"export_milliwh\":0,\"reading_count\":%s}";
+    writeFile(
+        "windows.jsonl",
+        row.formatted(lastWindow, 0, 600, "60"),
+        row.formatted(expiredWindow, 0, 600, "60"),
+        row.formatted(januaryWindow, 3, 50, "2,\"reading_mask\":5"));
+    writeFile("raised.csv", "feeder_id,minute_start", "9," + lastWindow);
+    writeFile(
+        "readings.csv",
+        READINGS_HEADER,
+        formatReading(1, lastWindow + 15_000),
+        formatReading(1, januaryWindow + 30_000),
+        formatReading(1, januaryWindow + 15_000),
+        formatReading(1, januaryWindow + 15_000),
+        formatReading(1, expiredWindow),
+        formatReading(1, lastWindow - WINDOW),
+        formatReading(1, WATERMARK),
+        formatReading(2, lastWindow));
+
+    weir.runCommand(
+        FILE_IMPORT.replace("windows.csv", "windows.jsonl") + " --raised-feeders raised.csv");
+    weir.runCommand(RUN + " --parallelism 3");
+
+    assertThat(readRows(output, "rejected", "offset", "reason"))
+        .containsExactlyInAnyOrder("0,duplicate", "1,duplicate", "3,duplicate", "4,expired");
+    assertThat(
+            readRows(
+                output,
+                "usage",
+                "meter_id",
+                "window_start",
+                "revision",
+                "import_milliwh",
+                "reading_count"))
+        .containsExactlyInAnyOrder(
+            "1,%d,4,57,3".formatted(januaryWindow),
+            "1,%d,1,7,1".formatted(lastWindow - WINDOW),
+            "1,%d,0,7,1".formatted(WATERMARK),
+            "2,%d,1,7,1".formatted(lastWindow));
+    assertThat(readRows(output, "billing", TOTALS_HEADER.split(",")))
+        .contains("1,2021-01,2007,200,20,601", "1,2021-02,1014,100,10,502", "2,2021-02,77,0,0,8");
+    assertThat(readRows(output, "alarms", "feeder_id", "state")).containsExactly("9,cleared");
+  }
+
+  @Test
+  void namesFileAndLineOfBadRowAndImportsNothing() throws Exception {
+    String goodRow = "1,%d,0,600,0,60,".formatted(WATERMARK - WINDOW);
+    writeFile("readings.csv", READINGS_HEADER, formatReading(1, WATERMARK - WINDOW));
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1000,100,10,500");
+    record BadRow(String line, String cause) {}
+    for (BadRow bad :
+        List.of(
+            new BadRow(goodRow.replace(",600,", ",6.5,"), "import_milliwh"),
+            new BadRow(goodRow.replace(",60,", ",59,"), "reading_mask is absent"),
+            new BadRow(goodRow, "an earlier row has this meter_id and window_start"),
+            new BadRow("1,%d,0,600,0,60,".formatted(WATERMARK), "ends after --watermark"),
+            new BadRow("1,%d,0,600,0,60,".formatted(WATERMARK - DAY), "--totals has no row"))) {
+      writeFile("windows.csv", WINDOWS_HEADER, goodRow + "\r", "", bad.line());
+      assertRefusal("windows.csv, line 4: ", bad.cause());
+    }
+    weir.tryCommand(RUN).assertFailure(4, "no complete import old");
+
+    writeFile("windows.csv", WINDOWS_HEADER, goodRow);
+    weir.runCommand(FILE_IMPORT);
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1,1,1,1");
+    assertRefusal("The import old is complete");
+    weir.runCommand(RUN);
+    assertThat(readRows(output, "rejected", "reason")).containsExactly("duplicate");
+  }
+
+  @Test
+  void continuesGeneratedHistoryAfterKill() throws Exception {
+    String history = "generate://?meters=1500&rounds=900&step=5m&start=2021-01-29T00:00:00Z";
+    String flags = " --input readings --output output --time-zone Asia/Kathmandu --retention 2d";
+    String command =
+        "state import meter --snapshots state/snapshots --name old --parallelism 8 --threads 1 --totals %1$s --windows %1$s%2$s"
+            .formatted(history, flags);
+    Weir.Command killed = weir.startCommand(command);
+    Weir.waitUntil(() -> Files.readString(killed.errorFile()), log -> log.contains("Built range"));
+    killed.process().destroyForcibly().waitFor();
+
+    Weir.Outcome repeated = weir.tryCommand(command);
+    assertThat(repeated.output()).contains("The import old is complete");
+    assertThat(repeated.error()).doesNotContain("Read ", "Built range 0 ");
+    weir.runCommand("generate --output readings --rounds 20 --late 0.5 --history " + history);
+    weir.runCommand("run meter --directory state --from-import old --parallelism 3" + flags);
+    weir.runCommand("verify --history " + history + flags);
+    assertThat(readRows(output, "rejected", "reason")).contains("duplicate", "expired");
+  }
+
+  private void assertRefusal(String... expectedParts) throws Exception {
+    Weir.Outcome outcome = weir.tryCommand(FILE_IMPORT);
+    assertThat(outcome.error().lines().toList().getLast()).contains(expectedParts);
+    assertThat(outcome.exitCode()).isEqualTo(3);
+  }
+
+  private static String formatReading(long meterId, long timestamp) {
+    return "%d,9,%d,%d,7".formatted(meterId, timestamp, WATERMARK + 20_000);
+  }
+
+  private void writeFile(String name, String... lines) throws IOException {
+    Files.write(directory.resolve(name), List.of(lines));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.weir.runtime.imports;
+
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.DocumentFormat;
+import dev.weir.runtime.checkpoint.RecordJson;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The intermediate results of an import, below {@code work/}.
+ *
+ * <p>Invariant: a result is stored after the objects that it names. Its name starts with a key that
+ * has the digest of all that it was computed from, so any result with that key is current.
+ */
+final class ImportObjects {
+  static final String WORK_PREFIX = "work/";
+
+  /**
+   * An object with one segment for each key range: its rows, and then their CRC32C.
+   *
+   * @param segmentLengths by range; 0 for a range without rows
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Spill(String objectName, int[] segmentLengths) {}
+
+  /** The rows of one partition of an input. */
+  record PartitionRows(
+      String digest,
+      int inputIndex,
+      PartitionPosition start,
+      String description,
+      long rowCount,
+      List<Spill> spills) {}
+
+  /** All partitions of one shard. */
+  record ShardRows(List<PartitionRows> partitions) {}
+
+  /** The state of one key range of one function. */
+  record RangeState(StateHandle handle, long rowCount) {}
+
+  /** One kind of result. */
+  record Results<T>(String prefix, DocumentFormat<T> format) {
+    private Results(String kind, Class<T> type) {
+      this(WORK_PREFIX + kind + "/", new DocumentFormat<>("import-" + kind, 1, type, 32 << 10));
+    }
+
+    void storeResult(ObjectStore objects, String key, T result) throws IOException {
+      var _ = objects.uploadObject(createNames(prefix + key), format.encodeDocument(result));
+    }
+
+    /** Returns the name of one result for each key. */
+    Map<String, String> listNamesByKey(ObjectStore objects) throws IOException {
+      Map<String, String> namesByKey = new HashMap<>();
+      for (ObjectInfo object : objects.listObjects(prefix))
+        namesByKey.putIfAbsent(
+            object.name().substring(prefix.length()).split("\\.", 2)[0], object.name());
+      return namesByKey;
+    }
+
+    void deleteResults(ObjectStore objects, String keyPrefix) throws IOException {
+      objects.deleteObjects(
+          objects.listObjects(prefix).stream()
+              .map(ObjectInfo::name)
+              .filter(name -> name.startsWith(prefix + keyPrefix))
+              .toList());
+    }
+  }
+
+  static final Results<PartitionRows> PARTITIONS = new Results<>("partition", PartitionRows.class);
+  static final Results<ShardRows> SHARDS = new Results<>("shard", ShardRows.class);
+  static final Results<RangeState> RANGES = new Results<>("range", RangeState.class);
+
+  private ImportObjects() {}
+
+  /** Returns names that start with {@code prefix}, and that no other process uses. */
+  static UploadNames createNames(String prefix) {
+    return new UploadNames(prefix + "." + UUID.randomUUID());
+  }
+
+  /** Returns 128 bits of the SHA-256 of {@code parts} as JSON. */
+  static String computeDigest(Object... parts) {
+    try {
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(RecordJson.encodeRecord(parts));
+      return HexFormat.of().formatHex(digest, 0, 16);
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+}
