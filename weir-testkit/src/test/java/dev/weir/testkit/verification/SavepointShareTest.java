@@ -157,12 +157,20 @@ final class SavepointShareTest {
           observeShares();
           assertThat(loop.waitUntil(() -> client.findJobStatus("parent").isPresent(), TIMEOUT))
               .isTrue();
+          // A backup may have the fork's submission, which blocks the deletion until it is decided.
+          assertThat(loop.waitUntil(() -> !hasPendingForkSpec(), TIMEOUT)).isTrue();
           sendRequest(control -> control.deleteSavepoint("parent", savepoint));
           loop.sleepFor(Duration.ofSeconds(30).toNanos());
           assertThat(shares).isEmpty();
           assertThat(sharedNames).allMatch(cluster.getStoredObjects()::containsObject);
           if (hasShare) assertThat(listMarkers()).allMatch(name -> name.contains("/fork."));
         });
+  }
+
+  private boolean hasPendingForkSpec() {
+    String key = JobRecord.getKey("fork");
+    MetadataStore.Entry entry = cluster.getMetadata().createBackup().get(key);
+    return entry != null && decodeRecord(key, entry.value()).spec().target() != null;
   }
 
   private void replaceMarker(MarkerOrigin origin) {
@@ -226,7 +234,8 @@ final class SavepointShareTest {
         .getMetadata()
         .addWriteObserver(
             (_, key, value) -> {
-              if (key.equals(JobRecord.getKey("parent"))) shares = decodeShares(key, value);
+              if (key.equals(JobRecord.getKey("parent")))
+                shares = decodeRecord(key, value).shares();
               hasHadShare |= !shares.isEmpty();
             });
   }
@@ -255,9 +264,9 @@ final class SavepointShareTest {
     return client.sendRequest(control -> control.createSavepoint("parent"), TIMEOUT).orElseThrow();
   }
 
-  private static List<JobRecord.Share> decodeShares(String key, byte[] record) {
+  private static JobRecord decodeRecord(String key, byte[] record) {
     try {
-      return JobRecord.FORMAT.decodeDocument(key, record).shares();
+      return JobRecord.FORMAT.decodeDocument(key, record);
     } catch (IOException exception) {
       throw new AssertionError(exception);
     }
