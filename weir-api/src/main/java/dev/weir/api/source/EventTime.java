@@ -9,16 +9,16 @@ import org.jspecify.annotations.Nullable;
  * Derives a partition's clock from its records. The partition's watermark is {@code clock -
  * allowedDelay}, but an upgrade never moves it back.
  *
- * <p>The first clock value starts the clock, and a value at most {@code clockConfirmation} after
- * the clock advances it. A later value is <em>ahead</em>, and joins the <em>run</em>: the values
- * that were ahead since the clock last advanced. Once the run spans {@code clockConfirmation}, it
- * is <em>confirmed</em>, and the clock becomes {@code earliest + clockConfirmation}. With a
- * confirmation of zero, the clock is the highest value so far.
+ * <p>The first clock value starts the clock. With {@link #withClockLimits}, the third does: the
+ * clock starts at the median of the first three, and the third is then applied to it. A value at
+ * most {@code clockConfirmation} after the clock advances it. A later value is <em>ahead</em>, and
+ * joins the <em>run</em>: the values that were ahead since the clock last advanced. Once the run
+ * spans {@code clockConfirmation}, it is <em>confirmed</em>, and the clock becomes {@code earliest
+ * + clockConfirmation}. With a confirmation of zero, the clock is the highest value so far.
  *
  * @param clock returns a record's clock value in epoch milliseconds, or {@link #NO_CLOCK}
  * @param maxClockJump the job halts before a record that confirms a run which starts further after
- *     the clock, unless the run starts at the present time of the wall clock. It also halts if a
- *     partition's first clock value is further after its second
+ *     the clock, unless the run starts at the present time of the wall clock
  * @param maxClockRegression the job halts before a record that is further behind the clock
  * @param futureLimit see {@link #withFutureLimit}, or null
  * @param retention see {@link #withRetention}, or null
@@ -76,6 +76,10 @@ public record EventTime<T>(
         maxDrift);
   }
 
+  /**
+   * Halts the job before a large jump or regression of a partition's clock. A partition then has no
+   * watermark until its third clock value, so that one stray value among the first moves nothing.
+   */
   public EventTime<T> withClockLimits(Duration newMaxClockJump, Duration newMaxClockRegression) {
     return new EventTime<>(
         clock,
@@ -133,6 +137,11 @@ public record EventTime<T>(
         futureLimit,
         retention,
         newMaxDrift);
+  }
+
+  /** Returns whether {@link #withClockLimits} has set a limit. */
+  public boolean hasClockLimits() {
+    return !maxClockJump.equals(UNLIMITED) || !maxClockRegression.equals(UNLIMITED);
   }
 
   private static void checkNotNegative(String name, Duration duration) {

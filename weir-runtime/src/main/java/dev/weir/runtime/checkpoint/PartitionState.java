@@ -1,6 +1,8 @@
 package dev.weir.runtime.checkpoint;
 
 import dev.weir.api.source.PartitionPosition;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param run the clock values that are ahead of the clock, or null if there are none
  * @param expiryLimit the time up to which, inclusive, data has expired, or null if none has
- * @param firstOffset the offset of the record that started the clock, until the next record has
- *     been compared with it; null otherwise, in a source without a limit on clock jumps, and before
- *     manifest version 5
+ * @param firstValues the one or two clock values of a partition whose clock awaits the third
+ * @param firstOffset only in manifest version 5: the offset of the only record that has set the
+ *     clock, or null
  */
 public record PartitionState(
     PartitionPosition position,
@@ -19,14 +21,19 @@ public record PartitionState(
     long watermark,
     @Nullable Run run,
     @Nullable Long expiryLimit,
+    List<Long> firstValues,
     @Nullable Long firstOffset) {
+  public PartitionState {
+    firstValues = Objects.requireNonNullElse(firstValues, List.of());
+  }
+
   public PartitionState(
       PartitionPosition position,
       long clock,
       long watermark,
       @Nullable Run run,
       @Nullable Long expiryLimit) {
-    this(position, clock, watermark, run, expiryLimit, null);
+    this(position, clock, watermark, run, expiryLimit, List.of(), null);
   }
 
   /** The bounds of the clock values that were ahead since the clock last advanced. */
@@ -46,7 +53,7 @@ public record PartitionState(
   public PartitionState raiseExpiryLimit(long minLimit) {
     return minLimit <= getExpiryLimit()
         ? this
-        : new PartitionState(position, clock, watermark, run, minLimit, firstOffset);
+        : new PartitionState(position, clock, watermark, run, minLimit, firstValues, firstOffset);
   }
 
   /** Returns this state with a position from which reading continues. */
@@ -58,10 +65,11 @@ public record PartitionState(
             false,
             position.details(),
             position.startOffset());
-    return new PartitionState(unfinished, clock, watermark, run, expiryLimit, firstOffset);
+    return new PartitionState(
+        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset);
   }
 
-  public PartitionState withFirstOffset(@Nullable Long newFirstOffset) {
-    return new PartitionState(position, clock, watermark, run, expiryLimit, newFirstOffset);
+  public PartitionState withFirstValues(List<Long> newFirstValues) {
+    return new PartitionState(position, clock, watermark, run, expiryLimit, newFirstValues, null);
   }
 }

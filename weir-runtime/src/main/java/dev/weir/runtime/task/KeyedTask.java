@@ -193,11 +193,7 @@ public final class KeyedTask<K, T, R> extends Task {
     if (!tables.isLoading()) {
       long watermark = Math.max(operator.getJobWatermark(), current.watermark());
       if (!operator.fireTimers(watermark)) return true;
-      // A job's first watermark may stem from a stray record and be taken back (SavedClocks),
-      // so it expires no state.
-      long previous = operator.getJobWatermark();
-      if (watermark == Long.MAX_VALUE || (previous != Long.MIN_VALUE && watermark > previous))
-        store.advanceWatermark(watermark);
+      store.advanceWatermark(watermark);
       operator.setJobWatermark(watermark);
     }
     phase = Phase.POLLING;

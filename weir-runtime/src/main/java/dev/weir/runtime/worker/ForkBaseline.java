@@ -57,7 +57,7 @@ final class ForkBaseline {
             Map.of(),
             Map.of(),
             Map.of(),
-            !origin.isInputReplaced() && SavedClocks.predatesFirstOffsets(shape)
+            !origin.isInputReplaced() && ClockMigration.predatesFirstOffsets(shape)
                 ? null
                 : restorePoint.shape().clockJumpDecisions()),
         sources,
@@ -77,7 +77,7 @@ final class ForkBaseline {
   }
 
   /**
-   * A version may have discarded a clock, or removed or relocated a source that has read nothing.
+   * A version may have migrated a clock, or removed or relocated a source that has read nothing.
    */
   private static List<SourceSnapshot> selectSources(
       CheckpointManifest restorePoint, CheckpointManifest parent, JobRecord.Origin origin) {

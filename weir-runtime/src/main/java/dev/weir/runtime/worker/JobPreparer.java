@@ -191,27 +191,13 @@ final class JobPreparer {
     checkNewParameters();
     Map<String, JobShape.StreamKey> savedKeys = readSavedKeys();
     Map<String, JobShape.StreamKey> streamKeys = continueStreams(savedKeys);
-    JobRecord.Configuration previous = command.job().configuration();
-    SavedClocks clocks =
-        new SavedClocks(
-            job.plan(),
-            saved,
-            restorePoint,
-            new ClockJumpDecisions(
-                isInputReplaced()
-                    ? Map.of()
-                    : command.configuration().settings().clockJumpDecisions()),
-            new ClockJumpDecisions(
-                previous == null || origin != null
-                    ? Map.of()
-                    : previous.settings().clockJumpDecisions()),
-            findOldFirstOffsets(),
-            isInputReplaced());
+    ClockMigration migration = new ClockMigration(job.plan(), platform.scheduler());
+    SavedClocks clocks = new SavedClocks(job.plan(), migrateClocks(migration), isInputReplaced());
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceNode<?> node : job.plan().listSources())
       sources.add(callServer(() -> discoverPartitions(node, clocks)));
     checkInputSize(sources);
-    checkNewRejections(sources, clocks);
+    checkNewRejections(sources, migration);
     checkRetainedDecisions(sources);
     EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
     List<OperatorSnapshot> operators = new ArrayList<>();
@@ -286,19 +272,12 @@ final class JobPreparer {
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
   }
 
-  private Map<String, Map<Integer, Long>> findOldFirstOffsets() throws IOException {
-    Map<String, Map<Integer, Long>> offsetsBySource = new HashMap<>();
-    if (saved == null || !SavedClocks.predatesFirstOffsets(saved.shape())) return offsetsBySource;
-    for (SourceSnapshot source : saved.sources()) {
-      for (SourceNode<?> node : job.plan().listSources()) {
-        if (node.isTable() || !node.name().equals(source.name())) continue;
-        offsetsBySource.put(
-            node.name(),
-            callServer(
-                () -> FirstRecordSearch.findFirstOffsets(node, source, platform.scheduler())));
-      }
-    }
-    return offsetsBySource;
+  private @Nullable CheckpointManifest migrateClocks(ClockMigration migration) throws IOException {
+    CheckpointManifest manifest = saved;
+    if (manifest == null) return null;
+    ClockJumpDecisions decisions =
+        new ClockJumpDecisions(command.configuration().settings().clockJumpDecisions());
+    return callServer(() -> migration.migrateManifest(manifest, decisions, !isInputReplaced()));
   }
 
   private boolean isInputReplaced() {
@@ -535,7 +514,7 @@ final class JobPreparer {
   /**
    * Refuses to add a rejection of a record that was already read, since it would have no effect.
    */
-  private void checkNewRejections(List<SourceSnapshot> sources, SavedClocks clocks) {
+  private void checkNewRejections(List<SourceSnapshot> sources, ClockMigration migration) {
     JobRecord.Configuration previous = command.job().configuration();
     StartPoint origin = command.origin();
     Map<String, Boolean> earlier;
@@ -559,7 +538,7 @@ final class JobPreparer {
             PartitionState.formatName(index, sources.get(index).name(), position.partition());
         for (long offset :
             rejections.getRecordDecisions(partition).headMap(position.offset()).keySet()) {
-          if (clocks.isDiscarded(partition, offset)) continue;
+          if (migration.hasUsedDecision(partition, offset)) continue;
           throw new ConfigurationException(
               "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint. Omit the decision if the job had it when it read the record."
                   .formatted(partition, offset, position.offset()));

@@ -355,9 +355,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     for (int index = 0; index < nodes.size(); index++) {
       SourceNode<?> node = nodes.get(index);
       SourceSnapshot source = check.sources().get(index);
-      // Only a preparation finds the first records of an old manifest.
-      if (SavedClocks.predatesFirstOffsets(deployment.shape())
-          && FirstRecordSearch.hasCandidate(node, source))
+      // Only a preparation migrates the clocks of an old manifest.
+      if (ClockMigration.isDue(deployment.shape(), node, source))
         sendReport(new Report.InputGrew(getId()));
       else checkSource(node, source.listPositions(), check.requestNanos());
     }

@@ -73,7 +73,6 @@ final class JobPreparerTest {
   /** The records of each partition, by offset: a clock value, {@code invalid} or {@code marker}. */
   private List<String> logEntries = List.of();
 
-  private Duration maxClockJump = Duration.ofHours(1);
   private boolean allowsNewParameters;
   private boolean isSubmission = true;
   private boolean isBounded;
@@ -83,6 +82,7 @@ final class JobPreparerTest {
   private final List<Exception> sourceFailures = new ArrayList<>();
   private long nowNanos;
   private long outageEndNanos;
+  private long fetchEndNanos;
 
   @BeforeEach
   void saveOldCheckpoint() throws IOException {
@@ -237,46 +237,85 @@ final class JobPreparerTest {
     assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5, 1_000, 864_000_000})
+  void oldClockOfSingleRecordBecomesFirstValueAtTheJobWatermark(long clock) throws IOException {
+    saveOldPartitions(20_000, 9, 5, clock, 2);
+
+    List<PartitionState> partitions = listPreparedPartitions();
+    assertThat(partitions.getFirst().clock()).isEqualTo(9);
+    assertThat(partitions.getLast())
+        .extracting(PartitionState::clock, PartitionState::watermark, PartitionState::firstValues)
+        .containsExactly(EventTime.NO_CLOCK, 5L, List.of(clock));
+  }
+
   @Test
-  void marksOldFirstRecordButKeepsTheWatermarkAtWhichStateHasExpired() throws IOException {
-    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
-    ((ObjectNode) manifestJson.at("/sources/0/partitions/0/position")).put("offset", 1);
-    ((ObjectNode) manifestJson.at("/sources/0/partitions/0")).put("clock", 9).put("watermark", 9);
-    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
-    saveCheckpoint("data/first-record", decodeManifest());
+  void migrationKeepsTheExpiryLimitOfTheJob() throws IOException {
+    saveOldPartitions(20_000, 9, 5, 1_000, 2);
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/0")).put("expiryLimit", 3);
+    ((ObjectNode) manifestJson.at("/sources/0/partitions/1")).put("expiryLimit", 998);
+    saveCheckpoint("data/expiry-limits", decodeManifest());
 
-    CheckpointManifest prepared =
-        CheckpointManifest.FORMAT.readDocument(
-            jobObjects, prepareJob(Map.of(), null).manifestObject());
-    assertThat(prepared.sources().getFirst().partitions().getFirst().firstOffset()).isZero();
+    assertThat(listPreparedPartitions())
+        .extracting(PartitionState::expiryLimit)
+        .containsExactly(3L, 3L);
+  }
 
-    saveCheckpoint("data/prepared", prepared);
-    decisions = Map.of("0:0", false);
-    assertThatThrownBy(() -> prepareJob(Map.of(), null))
-        .hasMessageContaining("0:0=reject: the job watermark has followed");
+  /** Two offsets have been read, and the clock is 9. */
+  @ParameterizedTest
+  @CsvSource({
+    "9 marker 1, true",
+    "invalid 9 1, true",
+    "9 invalid unreadable, true",
+    "9 1 1, false",
+    "9 9, false",
+    "1 9, false",
+    "1 marker, false",
+    "expired 9 9, false",
+    "unreadable 9 1 10, false"
+  })
+  void readsOldPartitionAgainToFindItsOnlyClockValue(String log, boolean isFirstValue)
+      throws IOException {
+    logEntries = List.of(log.split(" "));
+    saveOldPartitions(2, 9, 9, 9, 1);
+
+    assertThat(listPreparedPartitions().getFirst().clock())
+        .isEqualTo(isFirstValue ? EventTime.NO_CLOCK : 9);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "9 marker 1, 0",
-    "invalid 9 1, 1",
-    "9 invalid unreadable, 0",
-    "9 1 1,",
-    "9 9,",
-    "1 9,",
-    "1 marker,",
-    "expired 9,",
-    "unreadable 9,"
-  })
-  void readsOldPartitionAgainToFindItsOnlyClockValue(String log, Long expectedOffset)
+  @CsvSource({"expired 9, true", "expired 9 1 2 9, false", "unreadable 9 8, false"})
+  void haltsAtUnreadableOldClockUntilItIsDecided(String log, boolean isAccepted)
       throws IOException {
     logEntries = List.of(log.split(" "));
-    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
-    ((ObjectNode) manifestJson.at("/sources/0/partitions/0/position")).put("offset", 2);
-    ((ObjectNode) manifestJson.at("/sources/0/partitions/0")).put("clock", 9).put("watermark", 9);
-    saveCheckpoint("data/two-offsets", decodeManifest());
+    saveOldPartitions(2, 9, 9, 9, 1);
+    assertThatThrownBy(this::listPreparedPartitions)
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll("0:1=accept", "0:1=reject");
 
-    assertThat(listPreparedPartitions().getFirst().firstOffset()).isEqualTo(expectedOffset);
+    decisions = Map.of("0:1", isAccepted);
+    assertThat(listPreparedPartitions().getFirst().clock())
+        .isEqualTo(isAccepted ? 9 : EventTime.NO_CLOCK);
+  }
+
+  @Test
+  void asksNoDecisionOnTheLowestUnreadableClock() throws IOException {
+    logEntries = List.of("expired", "9");
+    savePartitionsWithTwoOffsets(10);
+
+    assertThatThrownBy(this::listPreparedPartitions)
+        .hasMessageContainingAll("The schema is deleted", "1:1", "2:1")
+        .hasMessageNotContaining("0:1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 45})
+  void waitsForSlowFetchOfOldPartition(int delaySeconds) throws IOException {
+    logEntries = List.of("invalid", "9");
+    saveOldPartitions(2, 9, 9, 9, 1);
+    fetchEndNanos = Duration.ofSeconds(delaySeconds).toNanos();
+
+    assertThat(listPreparedPartitions().getFirst().firstValues()).containsExactly(9L);
   }
 
   @Test
@@ -285,41 +324,22 @@ final class JobPreparerTest {
     savePartitionsWithTwoOffsets(9);
 
     assertThat(listPreparedPartitions())
-        .extracting(PartitionState::firstOffset)
-        .containsExactly(1L, 1L, 1L);
+        .extracting(PartitionState::firstValues)
+        .containsOnly(List.of(9L));
     assertThat(readerCount).isOne();
     assertThat(readPartitions).containsExactly(0, 1, 2, 0, 1, 2);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "expired, 3600010,",
-    "unreadable, 3600010,",
-    "expired, 3600009,",
-    "9 3600010, 3600010,",
-    "invalid 3600010, 3600010, 1"
-  })
-  void marksLeadingOldPartitionOnlyIfItsSingleRecordIsRead(
-      String log, long clock, Long expectedOffset) throws IOException {
-    logEntries = List.of(log.split(" "));
-    savePartitionsWithTwoOffsets(clock);
-
-    assertThat(listPreparedPartitions())
-        .extracting(PartitionState::firstOffset)
-        .containsExactly(null, expectedOffset, expectedOffset);
-  }
-
   @Test
   void failedSearchDoesNotHaltRunningJobWhoseSourceRefusesDiscovery() throws IOException {
+    logEntries = List.of("9", "9");
     savePartitionsWithTwoOffsets(9);
     isSubmission = false;
     isBounded = true;
     sourceFailures.add(new IOException("The added file is unreadable"));
     sourceFailures.add(new JobHaltedException("A file was added"));
 
-    assertThat(listPreparedPartitions())
-        .extracting(PartitionState::firstOffset)
-        .containsOnlyNulls();
+    assertThat(listPreparedPartitions()).extracting(PartitionState::clock).containsOnly(9L);
     assertThat(sourceFailures).isEmpty();
   }
 
@@ -348,76 +368,18 @@ final class JobPreparerTest {
     assertThat(prepared.shape().shardCounts()).isEqualTo(Map.of("keys", 2));
   }
 
-  @ParameterizedTest
-  @CsvSource({"10, true", "1, true", "10, false"})
-  void trustsOldClockOfAddedPartition(int originalOffset, boolean isRejected) throws IOException {
-    ((ObjectNode) manifestJson.at("/shape")).remove("clockJumpDecisions");
-    ObjectNode original = (ObjectNode) manifestJson.at("/sources/0/partitions/0");
-    ObjectNode added = original.put("clock", 9).put("watermark", 9).deepCopy();
-    ((ObjectNode) original.get("position")).put("offset", originalOffset);
-    ((ObjectNode) added.get("position")).put("partition", 1).put("offset", 1);
-    manifestJson.withArray("/sources/0/partitions").add(added);
-    ((ObjectNode) manifestJson.at("/operators/0")).put("watermark", 9);
-    saveCheckpoint("data/added-partition", decodeManifest());
-    partitionCount = 2;
-    if (isRejected) decisions = Map.of("1:0", false);
-    record = record.withConfiguration(storeConfiguration(Map.of()));
-
-    CheckpointManifest prepared =
-        CheckpointManifest.FORMAT.readDocument(
-            jobObjects, prepareJob(Map.of(), null).manifestObject());
-    assertThat(prepared.sources().getFirst().partitions().getLast().firstOffset()).isNull();
-  }
-
   /** The first resume saves no checkpoint. With {@code originalOffset} 0, partition 0 is empty. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 10})
-  void discardsOldStrayClockAtEachResume(int originalOffset) throws IOException {
+  @ValueSource(ints = {0, 1, 20_000})
+  void migratesOldStrayClockAtEachResume(int originalOffset) throws IOException {
     long clock = originalOffset == 0 ? EventTime.NO_CLOCK : 9;
-    long watermark = originalOffset == 0 ? Long.MIN_VALUE : 9;
-    saveOldPartitions(originalOffset, clock, watermark, Duration.ofDays(100).toMillis(), 3);
-    decisions = Map.of("1:0", false);
-    CheckpointRef restorePoint = prepareJob(Map.of(), null);
+    saveOldPartitions(originalOffset, clock, clock, Duration.ofDays(100).toMillis(), 3);
+    List<PartitionState> partitions = listPreparedPartitions();
     record =
-        record
-            .withConfiguration(storeConfiguration(Map.of()))
-            .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
-    decisions = Map.of("1:0", false, "2:0", false);
+        record.withCheckpoints(record.checkpoints().withRestorePoint(prepareJob(Map.of(), null)));
 
-    assertThat(listPreparedPartitions())
-        .extracting(PartitionState::clock)
-        .containsExactly(clock, clock, clock);
-  }
-
-  @Test
-  void keepsOldStrayClockDiscardedUnderHigherJumpLimit() throws IOException {
-    saveOldPartitions(10, 9, 9, Duration.ofDays(10).toMillis(), 2);
-    decisions = Map.of("1:0", false);
-    CheckpointRef restorePoint = prepareJob(Map.of(), null);
-    record =
-        record
-            .withConfiguration(storeConfiguration(Map.of()))
-            .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
-    maxClockJump = Duration.ofDays(20);
-
-    assertThat(listPreparedPartitions().getLast().clock()).isEqualTo(9);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {5, 1_000})
-  void trustsOldClockNearThatOfOtherPartitions(long addedClock) throws IOException {
-    saveOldPartitions(10, 9, 5, addedClock, 2);
-
-    assertThat(listPreparedPartitions().getLast().firstOffset()).isNull();
-  }
-
-  @Test
-  void trustsOldClockOfOnlyPartitionWhoseRecordWasRejected() throws IOException {
-    saveOldPartitions(1, 9, 9, 9, 1);
-    decisions = Map.of("0:0", false);
-    record = record.withConfiguration(storeConfiguration(Map.of()));
-
-    assertThat(listPreparedPartitions().getFirst().clock()).isEqualTo(9);
+    assertThat(listPreparedPartitions()).isEqualTo(partitions);
+    assertThat(partitions).extracting(PartitionState::watermark).containsOnly(clock);
   }
 
   /** Partitions after the first have read one record, and have {@code otherClock}. */
@@ -495,7 +457,7 @@ final class JobPreparerTest {
                 "input",
                 createSource(),
                 EventTime.<Long>fromClock(time -> time, Duration.ZERO)
-                    .withClockLimits(maxClockJump, Duration.ofHours(1)))
+                    .withClockLimits(Duration.ofHours(1), Duration.ofHours(1)))
             .partitionByKey(key -> key, Long.class, Long.class)
             .applyFunction(
                 "history",
@@ -525,7 +487,8 @@ final class JobPreparerTest {
           if (method.getName().equals("describeLocation")) return "input";
           if (nowNanos < outageEndNanos) throw new IOException("The broker is down");
           if (!sourceFailures.isEmpty()) throw sourceFailures.removeFirst();
-          if (method.getName().equals("openReader")) return new LogReader();
+          if (method.getName().equals("openReader"))
+            return new LogReader((List<PartitionPosition>) arguments[0]);
           return IntStream.range(0, partitionCount)
               .mapToObj(partition -> new PartitionPosition(partition, 0, false, ""))
               .toList();
@@ -535,13 +498,15 @@ final class JobPreparerTest {
   private final class LogReader implements SourceReader<Long> {
     private final int[] offsets = new int[partitionCount];
 
-    LogReader() {
+    LogReader(List<PartitionPosition> positions) {
+      positions.forEach(position -> offsets[position.partition()] = (int) position.offset());
       readerCount++;
     }
 
     @Override
     public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<Long> consumer)
         throws IOException {
+      if (nowNanos < fetchEndNanos) return ReadStatus.FETCHING;
       readPartitions.add(partition);
       int offset = offsets[partition];
       if (offset == logEntries.size()) return ReadStatus.CAUGHT_UP;
@@ -559,6 +524,11 @@ final class JobPreparerTest {
     @Override
     public PartitionPosition getPosition(int partition) {
       return new PartitionPosition(partition, offsets[partition], false, "");
+    }
+
+    @Override
+    public Optional<String> findOutage() {
+      return nowNanos < fetchEndNanos ? Optional.of("A fetch has no answer") : Optional.empty();
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Computes the rows of the {@link LedgerJob} for each commit record, sequentially and in memory.
@@ -30,6 +31,7 @@ final class LedgerModel {
     int offset;
     long clock = Long.MIN_VALUE;
     long watermark;
+    final List<Long> firstTimes = new ArrayList<>();
   }
 
   private static final class Account {
@@ -134,15 +136,29 @@ final class LedgerModel {
     return log;
   }
 
-  /** The operator rejects every clock jump, and accepts a stray first record. */
+  /** The operator rejects every clock jump. */
   private static boolean isClockJump(Payment payment, Log log) {
-    return log.clock != Long.MIN_VALUE
-        && payment.time() - log.clock > LedgerJob.MAX_CLOCK_JUMP_MILLIS;
+    long clock = getReferenceClock(payment, log);
+    return clock != Long.MIN_VALUE && payment.time() - clock > LedgerJob.MAX_CLOCK_JUMP_MILLIS;
+  }
+
+  /** A clock starts at the median of its first three times. */
+  private static long getReferenceClock(Payment payment, Log log) {
+    if (log.clock != Long.MIN_VALUE || log.firstTimes.size() < 2) return log.clock;
+    return Stream.concat(log.firstTimes.stream(), Stream.of(payment.time()))
+        .sorted()
+        .toList()
+        .get(1);
   }
 
   private void applyPayment(Payment payment, int partition, Log log) {
-    log.clock = Math.max(log.clock, payment.time());
-    log.watermark = Math.max(log.watermark, payment.time() - ALLOWED_DELAY_MILLIS);
+    long clock = getReferenceClock(payment, log);
+    if (clock == Long.MIN_VALUE) {
+      log.firstTimes.add(payment.time());
+    } else {
+      log.clock = Math.max(clock, payment.time());
+      log.watermark = Math.max(log.watermark, log.clock - ALLOWED_DELAY_MILLIS);
+    }
     Account account = accounts.computeIfAbsent(payment.account(), _ -> new Account());
     changedAccounts.add(payment.account());
     account.paymentCount++;

@@ -96,10 +96,7 @@ final class Operator {
     Matcher matcher = CLOCK_JUMP_PATTERN.matcher(haltMessage);
     checkThat(matcher.find(), "The job halted although no data is damaged: %s", haltMessage);
     loop.getTrace().countEvent("halt at a clock jump", matcher.group(1));
-    // The effect of rejecting a stray first record depends on whether a checkpoint has saved it.
-    boolean isFirstRecord = haltMessage.contains("the partition's first record");
-    if (isFirstRecord) loop.getTrace().countEvent("halt at a stray first record", matcher.group(1));
-    clockJumpDecisions.put(matcher.group(1), isFirstRecord);
+    clockJumpDecisions.put(matcher.group(1), false);
   }
 
   private void submitJob(String kind, int parallelism, SavepointOrigin origin) {

@@ -17,11 +17,7 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
-import dev.weir.api.source.PartitionPosition;
-import dev.weir.api.source.ReadStatus;
-import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
-import dev.weir.api.source.SourceReader;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -29,7 +25,6 @@ import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
-import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.storage.ObjectInfo;
@@ -72,7 +67,6 @@ final class SavedClocksTest {
   private SimulatedSink otherSink;
   private String jobName = "clocks";
   private long delayMillis = 100;
-  private int minWorkerCount = 1;
   private Map<String, Boolean> decisions = Map.of();
   private Consumer<Pipeline> graph = pipeline -> addFunction("a", read(pipeline, "first", first));
 
@@ -87,7 +81,7 @@ final class SavedClocksTest {
   void partitionThatJoinsUnderRaisedDelayIsOnTimeAfterItIsLowered(Addition addition) {
     runScript(
         () -> {
-          addRecords(first, 1000, 1000);
+          addRecords(first, 1000, 1000, 1000);
           submitJob(null);
           long savepoint = stopJob();
           delayMillis = 50_000;
@@ -122,7 +116,7 @@ final class SavedClocksTest {
     delayMillis = 50_000;
     runScript(
         () -> {
-          addRecords(first, 100_000, 100_000);
+          addRecords(first, 100_000, 100_000, 100_000);
           submitJob(null);
           stopJob();
           delayMillis = 100;
@@ -220,60 +214,28 @@ final class SavedClocksTest {
   }
 
   @Test
-  void haltsAtStrayFirstRecordUntilItIsRejected() {
+  void strayFirstRecordClosesNoWindowWhileOtherPartitionsAdvance() {
     runScript(
         () -> {
-          addRecords(first, STRAY_TIME, 1000, 1200);
+          addRecords(first, 1000, 1200, 5000, 9000);
+          first.addPartition(createEntries(STRAY_TIME, 1150, 1300, 9001), 8 * STEP.toNanos(), 4);
           submitJob(null);
-          assertHaltedAt("0");
+          loop.sleepFor(2 * STEP.toNanos());
+          stopJob();
+          assertThat(readTimes("a-on-time")).contains(STRAY_TIME, 9000L).doesNotContain(1300L);
+          assertThat(readTimes("a")).isEmpty();
 
-          decisions = Map.of("0:0", false);
           submitJob(null);
-          assertThat(readTimes("first-invalid")).containsExactly(0L);
-          assertThat(readTimes("a")).containsExactly(1000L);
+          loop.sleepFor(6 * STEP.toNanos());
+          assertThat(readTimes("a")).containsExactly(1000L, 1150L, 1200L, 1300L, 5000L);
           assertThat(readTimes("a-late")).isEmpty();
         });
   }
 
-  @Test
-  void trustsStrayFirstRecordThatIsAccepted() {
-    runScript(
-        () -> {
-          addRecords(first, 50_000, 1000);
-          submitJob(null);
-          assertHaltedAt("0");
-
-          decisions = Map.of("0:0", true);
-          submitJob(null);
-          assertThat(readTimes("a-late")).containsExactly(1000L);
-        });
-  }
-
-  /** The time map must not have expired its entries up to the stray watermark. */
-  @ParameterizedTest
-  @ValueSource(strings = {"0:0", "1970-01-01T02:00:00Z..1970-01-01T03:00:00Z"})
-  void discardsClockOfStrayFirstRecordThatWasPublished(String decisionKey) {
-    runScript(
-        () -> {
-          first.addPartition(
-              createEntries(STRAY_TIME, 1000, 1200, 1200, 1400), 10 * STEP.toNanos(), 5);
-          submitJob(null);
-          loop.sleepFor(10 * STEP.toNanos());
-          assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME);
-          assertHaltedAt("0");
-          submitJob(null);
-          assertHaltedAt("0");
-
-          decisions = Map.of(decisionKey, false);
-          submitJob(null);
-          assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME, 1000L, 1200L, 1400L);
-          assertThat(readTimes("a")).containsExactly(1000L, 1200L);
-        });
-  }
-
+  /** The only function of version 5 has the stray watermark, and has expired no state at it. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void findsOldFirstRecordInARecovery(boolean isBounded) {
+  void migratesOnlyRecordOfVersion5InARecovery(boolean isBounded) {
     graph =
         pipeline ->
             addFunction(
@@ -285,21 +247,40 @@ final class SavedClocksTest {
                         Source.class, first, "isBounded", (_, _) -> isBounded)));
     runScript(
         () -> {
-          first.addPartition(
-              createEntries(STRAY_TIME, STRAY_TIME - 11_000), 20 * STEP.toNanos(), 2);
-          submitJob(null);
-          assertThat(loop.waitUntil(() -> !readTimes("a-on-time").isEmpty(), STEP.multipliedBy(20)))
-              .isTrue();
-          simulatedCluster.restartNode("worker0", STEP);
-          simulatedCluster.restartNode("coordinator0", STEP);
-          assertThatCode(this::downgradeManifests).doesNotThrowAnyException();
-          loop.sleepFor(20 * STEP.toNanos());
+          recoverFromStrayClock(5);
 
-          assertHaltedAt("0");
+          assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME, 1000L, 1200L, 1400L);
+          assertThat(readTimes("a")).containsExactly(1000L, 1200L);
         });
   }
 
-  private void downgradeManifests() throws IOException {
+  @Test
+  void haltsBehindStrayJobWatermarkOfVersion4UntilRecordsAreAccepted() {
+    runScript(
+        () -> {
+          recoverFromStrayClock(4);
+          assertThat(client.findJobStatus(jobName).orElseThrow().message())
+              .contains("an earlier release", "--on-clock-jump 0:1=accept");
+
+          decisions = Map.of("1970-01-01T00:00:00Z..1970-01-01T00:01:00Z", true);
+          submitJob(null);
+          assertThat(readTimes("a-late")).containsExactly(1000L, 1200L, 1400L);
+        });
+  }
+
+  private void recoverFromStrayClock(int manifestVersion) {
+    first.addPartition(createEntries(STRAY_TIME, 1000, 1200, 1400), 20 * STEP.toNanos(), 4);
+    submitJob(null);
+    assertThat(loop.waitUntil(() -> !readTimes("a-on-time").isEmpty(), STEP.multipliedBy(20)))
+        .isTrue();
+    simulatedCluster.restartNode("worker0", STEP);
+    simulatedCluster.restartNode("coordinator0", STEP);
+    assertThatCode(() -> downgradeManifests(manifestVersion)).doesNotThrowAnyException();
+    loop.sleepFor(20 * STEP.toNanos());
+  }
+
+  /** Lets the first value of the only partition start its clock, as before version 6. */
+  private void downgradeManifests(int version) throws IOException {
     var store = simulatedCluster.getStoredObjects();
     for (ObjectInfo object : store.listObjects("")) {
       if (!object.name().contains("manifest")) continue;
@@ -308,174 +289,23 @@ final class SavedClocksTest {
               .readTree(
                   RecordJson.encodeRecord(
                       CheckpointManifest.FORMAT.readDocument(store, object.name())));
-      for (String name : List.of("firstOffset", "clockJumpDecisions"))
-        json.findParents(name).forEach(parent -> ((ObjectNode) parent).remove(name));
+      ObjectNode partition = (ObjectNode) json.at("/sources/0/partitions/0");
+      if (!partition.remove("firstValues").isEmpty()) {
+        partition.put("clock", STRAY_TIME).put("watermark", STRAY_TIME - delayMillis);
+        if (version == 5) partition.put("firstOffset", 0);
+        ((ObjectNode) json.at("/operators/0")).put("watermark", STRAY_TIME - delayMillis);
+      }
+      if (version < 5) ((ObjectNode) json.at("/shape")).remove("clockJumpDecisions");
       CheckpointManifest manifest =
           RecordJson.decodeRecord(("\n" + json).getBytes(UTF_8), "", CheckpointManifest.class);
       store.replaceContent(object.name(), CheckpointManifest.FORMAT.encodeDocument(manifest));
     }
   }
 
-  @Test
-  void forkWithoutCheckpointRegainsTheClockOfAWithdrawnRejection() {
-    runScript(
-        () -> {
-          first.addPartition(createEntries(STRAY_TIME, 1000), 20 * STEP.toNanos(), 2);
-          submitJob(null);
-          assertThat(loop.waitUntil(() -> !readTimes("a-on-time").isEmpty(), STEP.multipliedBy(20)))
-              .isTrue();
-          SavepointOrigin origin = new SavepointOrigin(jobName, stopJob(), false, false);
-          assertThat(readTimes("a-on-time")).containsExactly(STRAY_TIME);
-          jobName = "copy";
-          sink = otherSink;
-          decisions = Map.of("0:0", false);
-          minWorkerCount = 2;
-          submitJob(origin);
-          assertThat(
-                  client.sendRequest(
-                      control -> control.cancelJob(jobName).thenApply(_ -> true), STEP))
-              .isPresent();
-
-          decisions = Map.of();
-          minWorkerCount = 1;
-          submitJob(null);
-          loop.sleepFor(20 * STEP.toNanos());
-          assertHaltedAt("0");
-        });
-  }
-
-  @Test
-  void partitionWithPublishedStrayFirstRecordRejoinsTheOthers() {
-    runScript(
-        () -> {
-          addRecords(first, 1000, 1200);
-          first.addPartition(createEntries(STRAY_TIME, 1150), 4 * STEP.toNanos(), 2);
-          submitJob(null);
-          loop.sleepFor(4 * STEP.toNanos());
-          assertHaltedAt("1");
-
-          decisions = Map.of("1:0", false);
-          submitJob(null);
-          assertThat(readTimes("a-on-time")).containsExactly(1000L, 1200L, STRAY_TIME, 1150L);
-          assertThat(readTimes("a")).containsExactly(1000L);
-        });
-  }
-
-  /** The stalled partition reports a backlog for longer than many checkpoint intervals. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void publishesNoBacklogBeforeStrayFirstRecordIsCompared(int stalledPartition) {
-    runScript(
-        () -> {
-          StallingSource source = new StallingSource(first);
-          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
-          first.addPartition(createEntries(1000, 1200, 5000, 9000), 10 * STEP.toNanos(), 2);
-          first.addPartition(createEntries(STRAY_TIME, 1150), 10 * STEP.toNanos(), 2);
-          loop.sleepFor(5 * STEP.toNanos());
-          submitJob(null);
-          stopJob();
-          loop.sleepFor(5 * STEP.toNanos());
-          source.stalledPartition = stalledPartition;
-          submitJob(null);
-          if (stalledPartition == 1) source.stalledPartition = -1;
-          loop.sleepFor(STEP.toNanos());
-          assertHaltedAt("1");
-
-          source.stalledPartition = -1;
-          decisions = Map.of("1:0", false);
-          submitJob(null);
-          assertThat(readTimes("a-late")).isEmpty();
-          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
-        });
-  }
-
-  @Test
-  void rejectsStrayFirstRecordAfterItsAcceptanceHasHaltedTheJob() {
-    runScript(
-        () -> {
-          StallingSource source = new StallingSource(first);
-          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
-          addRecords(first, 1000, 5000, 9000);
-          addRecords(first, STRAY_TIME, 1150);
-          decisions = Map.of("1:0", true);
-          source.stalledPartition = 1;
-          submitJob(null);
-          source.stalledPartition = -1;
-          loop.sleepFor(STEP.toNanos());
-          assertThat(client.findJobStatus(jobName).orElseThrow().state())
-              .isEqualTo(JobState.HALTED);
-
-          decisions = Map.of("1:0", false);
-          submitJob(null);
-          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
-        });
-  }
-
-  @Test
-  void defersBarrierForFirstRecordWhileJobHasNoWatermark() {
-    runScript(
-        () -> {
-          StallingSource source = new StallingSource(first);
-          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
-          first.addPartition(createEntries(1000, 1200, 5000, 9000), 10 * STEP.toNanos(), 2);
-          first.addPartition(createEntries(STRAY_TIME, 1150), 10 * STEP.toNanos(), 2);
-          addRecords(first, 1200, 5000, 9000);
-          source.emptyPartition = 2;
-          loop.sleepFor(5 * STEP.toNanos());
-          submitJob(null);
-          stopJob();
-          loop.sleepFor(5 * STEP.toNanos());
-          source.emptyPartition = -1;
-          source.stalledPartition = 1;
-          submitJob(null);
-          source.stalledPartition = -1;
-          loop.sleepFor(STEP.toNanos());
-          assertHaltedAt("1");
-
-          decisions = Map.of("1:0", false);
-          submitJob(null);
-          assertThat(readTimes("a-late")).isEmpty();
-          assertThat(readTimes("a-on-time")).contains(1150L, 9000L);
-        });
-  }
-
-  @Test
-  void stopsWhileRecordAfterPlausibleFirstRecordIsUnavailable() {
-    runScript(
-        () -> {
-          StallingSource source = new StallingSource(first);
-          graph = pipeline -> addFunction("a", read(pipeline, "first", source));
-          addRecords(first, 1000, 1200);
-          addRecords(first, 1300);
-          submitJob(null);
-          stopJob();
-          source.stalledPartition = 1;
-          submitJob(null);
-
-          assertThat(client.sendRequest(control -> control.stopJob(jobName), STEP.multipliedBy(2)))
-              .isPresent();
-        });
-  }
-
-  @Test
-  void refusesToDiscardClockAtWhichTimersHaveFired() {
-    runScript(
-        () -> {
-          addRecords(first, 1000, 10_000, 19_000, 28_000);
-          addRecords(first, 20_000);
-          submitJob(null);
-          stopJob();
-          decisions = Map.of("1:0", false);
-
-          assertThatThrownBy(() -> submitJob(null))
-              .hasMessageContaining("1:0=reject: the job watermark has followed");
-        });
-  }
-
   /** Stops a job whose function a has the watermark 4900, and b 900 and a timer at 1000. */
   private void runTwoFunctions() {
-    addRecords(first, 5000, 5000);
-    addRecords(second, 1000);
+    addRecords(first, 5000, 5000, 5000);
+    addRecords(second, 1000, 1000, 1000);
     graph =
         pipeline -> {
           addFunction("a", read(pipeline, "first", first));
@@ -483,12 +313,6 @@ final class SavedClocksTest {
         };
     submitJob(null);
     stopJob();
-  }
-
-  private void assertHaltedAt(String partition) {
-    JobStatus status = client.findJobStatus(jobName).orElseThrow();
-    assertThat(status.state()).isEqualTo(JobState.HALTED);
-    assertThat(status.message()).contains("--on-clock-jump " + partition + ":0=reject");
   }
 
   private void runScript(Runnable script) {
@@ -566,59 +390,6 @@ final class SavedClocksTest {
     }
   }
 
-  /** Reports a backlog in {@link #stalledPartition}, and delivers none of its records. */
-  private static final class StallingSource implements Source<Long> {
-    private final Source<Long> source;
-    private int stalledPartition = -1;
-    private int emptyPartition = -1;
-
-    StallingSource(Source<Long> source) {
-      this.source = source;
-    }
-
-    @Override
-    public String describeLocation() {
-      return source.describeLocation();
-    }
-
-    @Override
-    public boolean isBounded() {
-      return false;
-    }
-
-    @Override
-    public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
-        throws IOException {
-      return source.discoverPartitions(savedPositions);
-    }
-
-    @Override
-    public SourceReader<Long> openReader(List<PartitionPosition> positions, Runnable dataListener)
-        throws IOException {
-      SourceReader<Long> reader = source.openReader(positions, dataListener);
-      return new SourceReader<>() {
-        @Override
-        public ReadStatus readRecords(
-            int partition, int maxRecordCount, RecordConsumer<Long> consumer) throws IOException {
-          if (partition == emptyPartition) return ReadStatus.CAUGHT_UP;
-          return partition == stalledPartition
-              ? ReadStatus.FETCHING
-              : reader.readRecords(partition, maxRecordCount, consumer);
-        }
-
-        @Override
-        public PartitionPosition getPosition(int partition) {
-          return reader.getPosition(partition);
-        }
-
-        @Override
-        public void close() {
-          reader.close();
-        }
-      };
-    }
-  }
-
   private static List<LogEntry<Long>> createEntries(long... times) {
     return LongStream.of(times).<LogEntry<Long>>mapToObj(LogEntry.Valid::new).toList();
   }
@@ -632,7 +403,7 @@ final class SavedClocksTest {
         new JobSubmission(
             jobName,
             new JobDefinition("clocks", null, Map.of(), "/", Map.of()),
-            new JobSettings(2, 1000, minWorkerCount, decisions),
+            new JobSettings(2, 1000, 1, decisions),
             true,
             origin);
     assertThat(

@@ -4,7 +4,10 @@ import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.verify.ClockDecisions.Decision;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClockModel {
   private static final long NO_CLOCK = Long.MIN_VALUE;
-  private static final long NO_OFFSET = -1;
 
   private final int partition;
   private final ClockDecisions decisions;
@@ -27,8 +29,8 @@ final class ClockModel {
   private long clock;
   private @Nullable LongSummaryStatistics run;
 
-  /** The offset of the record that started the clock without a decision, until the next one. */
-  private long firstOffset = NO_OFFSET;
+  /** The {@code received_at} of the valid records before the one that starts the clock. */
+  private final List<Long> firstValues = new ArrayList<>();
 
   /** {@code initialWatermark} is the job watermark at which the partition joined. */
   ClockModel(int partition, long initialWatermark, Rules rules, long nowMillis) {
@@ -48,27 +50,22 @@ final class ClockModel {
 
   /** Applies a valid, published record, and returns false if a decision rejects it. */
   boolean applyRecord(Reading reading, long offset) {
-    Decision decision = decisions.findRecordDecision(partition, offset);
-    boolean hasRecordDecision = decision != Decision.NONE;
-    // A range covers a first record, and one that halts the job at some wall-clock time.
-    if (decision == Decision.NONE
-        && (clock == NO_CLOCK || findHaltCause(reading, Long.MIN_VALUE) != null)) {
-      decision = decisions.findRangeDecision(reading.receivedAt());
+    boolean startsClock = clock == NO_CLOCK && firstValues.size() == 2;
+    if (startsClock) {
+      clock =
+          Stream.concat(firstValues.stream(), Stream.of(reading.receivedAt()))
+              .sorted()
+              .toList()
+              .get(1);
     }
+    Decision decision = decisions.findRecordDecision(partition, offset);
+    // A range covers a record that halts the job at some wall-clock time.
+    if (decision == Decision.NONE && findHaltCause(reading, Long.MIN_VALUE) != null)
+      decision = decisions.findRangeDecision(reading.receivedAt());
     if (decision == Decision.REJECT) {
+      if (startsClock) clock = NO_CLOCK;
       run = null;
       return false;
-    }
-    if (!hasRecordDecision
-        && firstOffset != NO_OFFSET
-        && clock - reading.receivedAt() > maxJumpMillis) {
-      throw new VerificationException(
-          "partition=%d offset=%d is a first record more than --max-clock-jump after the next one (received_at=%s and %s), and both were published, but no --on-clock-jump names it"
-              .formatted(
-                  partition,
-                  firstOffset,
-                  Instant.ofEpochMilli(clock),
-                  Instant.ofEpochMilli(reading.receivedAt())));
     }
     String haltCause = decision == Decision.NONE ? findHaltCause(reading, nowMillis) : null;
     if (haltCause != null) {
@@ -81,8 +78,8 @@ final class ClockModel {
                   Instant.ofEpochMilli(reading.receivedAt()),
                   Instant.ofEpochMilli(clock)));
     }
-    firstOffset = clock == NO_CLOCK && decision == Decision.NONE ? offset : NO_OFFSET;
-    advanceClock(reading.receivedAt());
+    if (clock == NO_CLOCK) firstValues.add(reading.receivedAt());
+    else advanceClock(reading.receivedAt());
     return true;
   }
 
@@ -101,7 +98,7 @@ final class ClockModel {
   }
 
   private boolean isAhead(long receivedAt) {
-    return clock != NO_CLOCK && receivedAt - clock > confirmationMillis;
+    return receivedAt - clock > confirmationMillis;
   }
 
   /** Returns why the record halts a job whose wall clock is at most {@code maxNow}, or null. */

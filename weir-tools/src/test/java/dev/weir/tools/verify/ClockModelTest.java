@@ -23,7 +23,7 @@ class ClockModelTest {
   private static final long START = 1_799_078_400_000L;
   private static final long NOW = 10_000;
 
-  private ClockModel model = createModel(Long.MIN_VALUE, 60);
+  private ClockModel model = createModel(START - 30_000, 60);
   private long offset;
 
   @ParameterizedTest
@@ -45,7 +45,7 @@ class ClockModelTest {
 
   @Test
   void followsMaximumWithoutConfirmation() {
-    model = createModel(Long.MIN_VALUE, 0);
+    model = createModel(START - 30_000, 0);
 
     assertThat(LongStream.of(0, 3300, 15, 3301).map(this::applyHeartbeat))
         .containsExactly(0L, 3300L, 3300L, 3301L);
@@ -59,8 +59,8 @@ class ClockModelTest {
   }
 
   @Test
-  void rejectsFirstRecordAndEmptiesRunOnDecision() {
-    model = createModel(Long.MIN_VALUE, 60, "0:0=reject", "0:3=reject");
+  void rejectsRecordAndEmptiesRunOnDecision() {
+    model = createModel(START - 30_000, 60, "0:0=reject", "0:3=reject");
 
     assertThat(model.applyRecord(Reading.createHeartbeat(toMillis(9000)), offset++)).isFalse();
     assertThat(LongStream.of(0, 1000, 1060, 1070).map(this::applyHeartbeat)).containsOnly(0L);
@@ -79,24 +79,24 @@ class ClockModelTest {
         .hasMessageContainingAll("partition=0 offset=" + (offset - 1), cause);
   }
 
-  @Test
-  void requiresDecisionOnStrayFirstRecord() {
-    applyHeartbeat(3601);
-    assertThatThrownBy(() -> applyHeartbeat(0))
-        .hasMessageContaining("partition=0 offset=0 is a first record");
-    assertThat(applyHeartbeat(1)).isEqualTo(3601);
+  @ParameterizedTest
+  @CsvSource({"900000 0 15, 15", "0 900000 15, 15", "0 15 900000, 15", "-900000 0 15, 15", "0 15 30, 30"})
+  void startsAtMedianOfFirstThreeValues(String receivedTimes, long expectedClock) {
+    model = createModel(Long.MIN_VALUE, 60);
+    List<Long> times = parseTimes(receivedTimes);
+    times.subList(0, 2).forEach(this::applyHeartbeat);
 
-    offset = 0;
-    model = createModel(Long.MIN_VALUE, 60, "0:0=accept");
-    assertThat(LongStream.of(3601, 0).map(this::applyHeartbeat)).containsOnly(3601L);
+    assertThat(model.getWatermark()).isEqualTo(Long.MIN_VALUE);
+    assertThat(applyHeartbeat(times.getLast())).isEqualTo(expectedClock);
   }
 
   @Test
-  void comparesFirstRecordWithNextThatNoRangeRejects() {
+  void rejectedThirdRecordStartsNoClock() {
     model = createModel(Long.MIN_VALUE, 60, formatRange(-90_000, -90_000, "reject"));
+    LongStream.of(0, 15, -90_000).forEach(this::applyHeartbeat);
 
-    assertThat(LongStream.of(0, -90_000).map(this::applyHeartbeat)).containsOnly(0L);
-    assertThatThrownBy(() -> applyHeartbeat(-3601)).hasMessageContaining("is a first record");
+    assertThat(model.getWatermark()).isEqualTo(Long.MIN_VALUE);
+    assertThat(applyHeartbeat(10)).isEqualTo(10);
   }
 
   @Test
@@ -115,10 +115,10 @@ class ClockModelTest {
   }
 
   @Test
-  void appliesShortestRangeToRecordsThatStartClockOrExceedLimit() {
+  void appliesShortestRangeToRecordsThatExceedLimit() {
     model =
         createModel(
-            Long.MIN_VALUE,
+            START - 30_000,
             60,
             formatRange(5000, 9000, "reject"),
             formatRange(8000, 8100, "accept"));
@@ -127,7 +127,7 @@ class ClockModelTest {
             LongStream.of(5000, 0, 5000, 5060, 5120, 8000, 8060, 8070)
                 .mapToObj(
                     time -> model.applyRecord(Reading.createHeartbeat(toMillis(time)), offset++)))
-        .containsExactly(false, true, true, false, true, true, true, true);
+        .containsExactly(true, true, true, false, true, true, true, true);
     assertThat(applyHeartbeat(0)).isEqualTo(8070);
   }
 

@@ -7,6 +7,9 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.state.snapshot.StateDescriptor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's clock, run, watermark and expiry limit, as {@link EventTime} defines them.
@@ -18,6 +21,8 @@ final class PartitionClock {
   private static final long EMPTY_RUN_EARLIEST = Long.MAX_VALUE;
   private static final long EMPTY_RUN_LATEST = Long.MIN_VALUE;
 
+  private final EventTime<?> eventTime;
+  private final List<Long> firstValues = new ArrayList<>();
   private final long allowedDelayMillis;
   private final long confirmationMillis;
   private final boolean hasRetention;
@@ -29,6 +34,7 @@ final class PartitionClock {
   private long expiryLimit;
 
   PartitionClock(PartitionState restored, EventTime<?> eventTime) {
+    this.eventTime = eventTime;
     allowedDelayMillis = eventTime.allowedDelay().toMillis();
     confirmationMillis = eventTime.clockConfirmation().toMillis();
     Duration retention = eventTime.retention();
@@ -38,7 +44,7 @@ final class PartitionClock {
     expiryLimit = restored.getExpiryLimit();
     if (restored.clock() != NO_CLOCK) {
       moveClock(restored.clock());
-    } else if (watermark != Long.MIN_VALUE) {
+    } else if (watermark != Long.MIN_VALUE && restored.firstValues().isEmpty()) {
       // Before manifest version 5, a partition joined at the job watermark without a clock.
       moveClock(Math.min(watermark, Long.MAX_VALUE - allowedDelayMillis) + allowedDelayMillis);
     }
@@ -47,10 +53,12 @@ final class PartitionClock {
       runEarliest = run.earliest();
       runLatest = run.latest();
     }
+    restored.firstValues().forEach(this::applyValue);
   }
 
   /** Applies a record's clock value, and returns whether the record is still ahead afterwards. */
   boolean applyValue(long value) {
+    if (clock == NO_CLOCK && value != NO_CLOCK && !startClock(value)) return false;
     while (value > clock) {
       if (!isAhead(value)) {
         moveClock(value);
@@ -63,6 +71,42 @@ final class PartitionClock {
       }
     }
     return false;
+  }
+
+  /** Returns false if the clock needs further values. */
+  private boolean startClock(long value) {
+    if (!eventTime.hasClockLimits()) {
+      moveClock(value);
+    } else if (firstValues.size() < 2) {
+      firstValues.add(value);
+    } else {
+      moveClock(computeMedian(value));
+      firstValues.clear();
+    }
+    return clock != NO_CLOCK;
+  }
+
+  private long computeMedian(long thirdValue) {
+    long first = firstValues.getFirst();
+    long second = firstValues.getLast();
+    return Math.clamp(thirdValue, Math.min(first, second), Math.max(first, second));
+  }
+
+  /**
+   * Returns the clock to which {@code value} would be applied: this one if it has started, a copy
+   * at the median if {@code value} would start it, and otherwise null.
+   */
+  @Nullable PartitionClock findReferenceClock(long value) {
+    if (clock != NO_CLOCK) return this;
+    if (firstValues.size() < 2) return null;
+    PartitionPosition anyPosition = new PartitionPosition(0, 0, false, "");
+    return new PartitionClock(
+        new PartitionState(anyPosition, computeMedian(value), watermark, null, null), eventTime);
+  }
+
+  /** Returns whether the clock has had a value, and has not started yet. */
+  boolean isStarting() {
+    return !firstValues.isEmpty();
   }
 
   /** Returns whether {@code value} is ahead, and makes the run span the confirmation. */
@@ -105,7 +149,9 @@ final class PartitionClock {
   PartitionState captureState(PartitionPosition position) {
     PartitionState.Run run =
         runLatest == EMPTY_RUN_LATEST ? null : new PartitionState.Run(runEarliest, runLatest);
-    return new PartitionState(position, clock, watermark, run, null).raiseExpiryLimit(expiryLimit);
+    return new PartitionState(position, clock, watermark, run, null)
+        .raiseExpiryLimit(expiryLimit)
+        .withFirstValues(List.copyOf(firstValues));
   }
 
   private boolean isAhead(long value) {

@@ -40,7 +40,6 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
   private final PartitionPosition restoredPosition;
-  private final boolean isFirstRecordRestored;
   private long firstWatermark;
   private long recordCount;
   private long targetRecordCount = UNKNOWN_TARGET;
@@ -60,13 +59,10 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
       OperatorOutputs<T> outputs) {
     restoredPosition = restored.position();
     partition = restoredPosition.partition();
-    isFirstRecordRestored = restored.firstOffset() != null;
     this.partitionName = partitionName;
     clockFunction = eventTime.clock();
     clock = new PartitionClock(restored, eventTime);
-    guard =
-        new ClockGuard<>(
-            eventTime, clock, restored.firstOffset(), decisions, partitionName, wallClock);
+    guard = new ClockGuard<>(eventTime, clock, decisions, partitionName, wallClock);
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
@@ -176,15 +172,13 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         reader == null || restoredPosition.isFinished()
             ? restoredPosition
             : reader.getPosition(partition);
-    return clock
-        .captureState(
-            new PartitionPosition(
-                partition,
-                current.offset(),
-                isFinished(),
-                current.details(),
-                restoredPosition.startOffset()))
-        .withFirstOffset(isFinished() ? null : guard.getFirstOffset());
+    return clock.captureState(
+        new PartitionPosition(
+            partition,
+            current.offset(),
+            isFinished(),
+            current.details(),
+            restoredPosition.startOffset()));
   }
 
   /** Returns this partition's share in the job watermark. */
@@ -199,25 +193,10 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   private Pace computePace() {
     if (!hasBacklog()) return Pace.NO_BACKLOG;
-    if (isFirstRecordCheckPending()) return Pace.UNKNOWN;
+    if (clock.isStarting()) return Pace.UNKNOWN;
     if (clock.getWatermark() != Long.MIN_VALUE)
       return new Pace(clock.getWatermark(), clock.getClock());
     return recordCount == 0 ? Pace.UNKNOWN : Pace.NO_BACKLOG;
-  }
-
-  /** Returns whether the backlog may show that the record which started the clock is stray. */
-  boolean isFirstRecordCheckPending() {
-    return guard.getFirstOffset() != null && hasBacklog();
-  }
-
-  /** A barrier waits for a fetch only if the backlog may have grown while the job was down. */
-  boolean defersBarrier() {
-    return isFirstRecordCheckPending() && (isFirstRecordRestored || isAvailable());
-  }
-
-  /** Returns whether this partition leads {@code watermark} by more than the clock may jump. */
-  boolean exceedsMaxJump(long watermark) {
-    return guard.exceedsMaxJump(watermark);
   }
 
   /**
@@ -226,7 +205,6 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
    * from where this partition started.
    */
   boolean isTooFarAhead(Pace pace, DriftLimit limit) {
-    if (guard.getFirstOffset() != null) return false;
     if (pace.isUnknown())
       return ClockGuard.exceedsLimit(
           clock.getWatermark(), firstWatermark, computeDriftLimit(limit, firstWatermark));
@@ -269,8 +247,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   /** Returns how many of {@code maxCount} records can be read without passing the target. */
   int limitToReplayTarget(int maxCount) {
     if (hasCaughtUp) return maxCount;
-    return Math.clamp(
-        targetRecordCount - recordCount, isFirstRecordCheckPending() ? 1 : 0, maxCount);
+    return Math.clamp(targetRecordCount - recordCount, 0, maxCount);
   }
 
   boolean isReadable() {

@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions in turn and injects barriers. A barrier goes out at once, even while the
- * task is back-pressured, unless {@link #isBarrierDeferred}. While tables load, a stream is not
- * read and its watermark is held.
+ * task is back-pressured. While tables load, a stream is not read and its watermark is held.
  */
 public final class SourceTask<T> extends Task {
   static final int MAX_READ_RECORD_COUNT = 2048;
@@ -41,8 +40,6 @@ public final class SourceTask<T> extends Task {
 
   /** How far partitions may differ at the start and at the end of a replay. */
   private static final Duration REPLAY_TOLERANCE = Duration.ofSeconds(1);
-
-  private static final Duration MAX_BARRIER_DELAY = Duration.ofSeconds(5);
 
   private final Source<T> source;
   private final boolean isTable;
@@ -62,7 +59,6 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
   private volatile boolean hasReachedReplayTarget;
-  private long wakeUpCheckpoint = -1;
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
@@ -205,10 +201,7 @@ public final class SourceTask<T> extends Task {
       isTableStartDue = false;
       outputs.emitRecord(SourceNode.TABLE_START, SourceNode.TABLE_START);
     }
-    boolean isTriggered = environment.gate().isTriggered(checkpoint);
-    boolean isDeferred = isTriggered && isBarrierDeferred();
-    if (isDeferred) scheduleBarrierTimeout();
-    else if (isTriggered) injectBarrier();
+    if (environment.gate().isTriggered(checkpoint)) injectBarrier();
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
     if (isOutageDue) {
@@ -221,45 +214,23 @@ public final class SourceTask<T> extends Task {
     boolean hasProgress =
         !isBackPressured(false)
             && (sequencer == null || !sequencer.isBlocked())
-            && readNextPartition(openReader, isDeferred);
+            && readNextPartition(openReader);
     if (catchUp.isCaughtUp(getNanos()) != isCaughtUp) updateIntake();
-    return hasProgress || (isDeferred && !isBarrierDeferred());
-  }
-
-  /**
-   * Returns whether a first record must be compared with the next one before the barrier. A stray
-   * one does not hold the job watermark back, so the checkpoint would close the windows of its
-   * partition's backlog. The delay is unlimited if the restored job watermark is unset or suggests
-   * a stray one.
-   */
-  private boolean isBarrierDeferred() {
-    if (isWaitingForTables() || environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
-    boolean hasTimedOut =
-        environment.gate().getMillisSinceTrigger(getNanos()) >= MAX_BARRIER_DELAY.toMillis();
-    return cursors.stream()
-        .filter(PartitionCursor::defersBarrier)
-        .anyMatch(cursor -> !hasTimedOut || cursor.exceedsMaxJump(driftLimit.restoredWatermark()));
-  }
-
-  private void scheduleBarrierTimeout() {
-    if (wakeUpCheckpoint == checkpoint) return;
-    wakeUpCheckpoint = checkpoint;
-    environment.platform().scheduler().scheduleAction(MAX_BARRIER_DELAY, this::wakeUp);
+    return hasProgress;
   }
 
   private boolean isWaitingForTables() {
     return !isTable && environment.tables().isLoading(checkpoint);
   }
 
-  private boolean readNextPartition(SourceReader<T> openReader, boolean isBarrierDeferred)
-      throws IOException {
+  private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
     Pace pace = paceSupplier.get().computeMinimum(computePace());
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       int index = nextCursorIndex;
       PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if ((isBarrierDeferred ? cursor.defersBarrier() : cursor.isReadable())
+      if (cursor.isReadable()
           && computeReadCount(cursor) > 0
           && !cursor.isTooFarAhead(pace, driftLimit))
         hasProgress = readPartition(openReader, index);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.PartitionState;
@@ -19,8 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A record is written as {@code CLOCK} or {@code CLOCK/TIMESTAMP}, in milliseconds. Its outcome is
- * {@code A} for applied, {@code R} for rejected, {@code H} for a halt, or {@code F} for a halt that
- * names the first record.
+ * {@code A} for applied, {@code R} for rejected, or {@code H} for a halt.
  */
 class ClockGuardTest {
   private record Sample(long clockValue, long timestamp) {}
@@ -33,29 +31,41 @@ class ClockGuardTest {
 
   @ParameterizedTest
   @CsvSource({
-    "0, 1000 1000 500 499, AAAH",
-    "0, 1000 900 500, AAA",
-    "0, 1000 899, AF",
-    "0, 1000 1100 1110, AAA",
-    "0, 1000 1101 1110 1111, AAAH",
-    "0, 1000 9000 1001 9010, AAAA",
-    "0, 1000 9000 1100, AAA",
-    "1989, 1000 2000 2010, AAH",
-    "1990, 1000 2000 2010, AAA",
-    "2100, 1000 2000 2010, AAA",
-    "2101, 1000 2000 2010, AAH",
-    "0, 1000 1101/1101, AH",
-    "0, 1000 1101/1100, AA",
-    "0, 1000 1100/1101, AA",
-    "0, 1000 1050 1150/1150, AAA",
-    "0, 1000 1050 1151/1151, AAH",
-    "1949, 1000 2000/2000, AH",
-    "1950, 1000 2000/2000, AA",
-    "2000, 1000 2000 3000/3000, AAH",
-    "0, 9000/9000, A",
+    "0, 1000 500 499, AAH",
+    "0, 1100 1110, AA",
+    "0, 1101 1110 1111, AAH",
+    "0, 9000 1001 9010, AAA",
+    "0, 9000 1100, AA",
+    "1989, 2000 2010, AH",
+    "1990, 2000 2010, AA",
+    "2100, 2000 2010, AA",
+    "2101, 2000 2010, AH",
+    "0, 1101/1101, H",
+    "0, 1101/1100, A",
+    "0, 1100/1101, A",
+    "0, 1050 1150/1150, AA",
+    "0, 1050 1151/1151, AH",
+    "1949, 2000/2000, H",
+    "1950, 2000/2000, A",
+    "2000, 2000 3000/3000, AH",
   })
   void haltsAtEachLimit(long nowMillis, String records, String expectedOutcomes) {
-    assertThat(checkRecords(nowMillis, Map.of(), records)).isEqualTo(expectedOutcomes);
+    assertThat(checkRecords(nowMillis, Map.of(), "1000 1000 1000 " + records))
+        .isEqualTo("AAA" + expectedOutcomes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9000/9000 1000 1001 501 500, AAAAH",
+    "1000 9000/9000 1001 501 500, AAAAH",
+    "1 1000 1001 501 500, AAAAH",
+    "1000 1 1001 501 500, AAAAH",
+    "1000 1001 9000 1002, AAAA",
+    "1000 1001 9000/9000, AAH",
+    "1000 1001 499, AAH",
+  })
+  void checksNoRecordBeforeTheThird(String records, String expectedOutcomes) {
+    assertThat(checkRecords(0, Map.of(), records)).isEqualTo(expectedOutcomes);
   }
 
   @Test
@@ -65,30 +75,9 @@ class ClockGuardTest {
     assertThat(checkRecords(0, decisions, "9000 1000 1001 1002 1")).isEqualTo("RAARA");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "0:0, true, 1000 800 499, AAH",
-    "0:0, true, 1000 499, AF",
-    "0:0, false, 1000 800 699, RAF",
-    "0:1, true, 1000 800 800, AAA",
-    "0:1, false, 1000 800 800, ARF",
-  })
-  void appliesDecisionOnStrayFirstRecordOrTheNext(
-      String key, boolean isAccepted, String records, String expectedOutcomes) {
-    assertThat(checkRecords(0, Map.of(key, isAccepted), records)).isEqualTo(expectedOutcomes);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "false, 1000 5 1001, ARA",
-    "false, 1000 5 899, ARF",
-    "false, 1000 600, AF",
-    "true, 1000 5, AF"
-  })
-  void comparesFirstRecordWithNextThatNoRangeRejects(
-      boolean isAccepted, String records, String expectedOutcomes) {
-    assertThat(checkRecords(0, Map.of(formatRange(1, 600), isAccepted), records))
-        .isEqualTo(expectedOutcomes);
+  @Test
+  void rejectedThirdRecordStartsNoClock() {
+    assertThat(checkRecords(0, Map.of("0:2", false), "1000 2000 2000 1000 500")).isEqualTo("AARAA");
   }
 
   @ParameterizedTest
@@ -98,8 +87,10 @@ class ClockGuardTest {
 
     assertThat(
             checkRecords(
-                nowMillis, decisions, "1200 1000 2000 2010 2005/2005 1100 1110 1200 1210 1220"))
-        .isEqualTo("RAARRAAAAA");
+                nowMillis,
+                decisions,
+                "1200 1000 1000 2000 2010 2005/2005 1100 1110 1200 1210 1220"))
+        .isEqualTo("AAAARRAAAAA");
   }
 
   @Test
@@ -142,17 +133,13 @@ class ClockGuardTest {
             EVENT_TIME);
     ClockGuard<Sample> guard =
         new ClockGuard<>(
-            EVENT_TIME, clock, null, new ClockJumpDecisions(decisions), "0", () -> nowMillis);
+            EVENT_TIME, clock, new ClockJumpDecisions(decisions), "0", () -> nowMillis);
     StringBuilder outcomes = new StringBuilder();
     for (String text : records.split(" ", -1)) {
       String[] times = (text + "/0").split("/", -1);
       Sample sample = new Sample(Long.parseLong(times[0]), Long.parseLong(times[1]));
-      ClockGuard.Refusal refusal;
-      try {
-        refusal = guard.checkRecord(outcomes.length(), sample, sample.clockValue());
-      } catch (JobHaltedException _) {
-        return outcomes.append('F').toString();
-      }
+      ClockGuard.Refusal refusal =
+          guard.checkRecord(outcomes.length(), sample, sample.clockValue());
       if (refusal == null) clock.applyValue(sample.clockValue());
       else clock.clearRun();
       outcomes.append(refusal == null ? 'A' : refusal.haltsJob() ? 'H' : 'R');

@@ -57,6 +57,37 @@ class PartitionClockTest {
     assertThat(aheadCount).isEqualTo(expectedAheadCount);
   }
 
+  /** The clock is saved and restored before each record. Zero stands for no clock. */
+  @ParameterizedTest
+  @CsvSource({
+    "60, 100 110 120, 0 0 120",
+    "60, 9000 100 110 120, 0 0 110 120",
+    "60, 100 9000 110 120, 0 0 110 120",
+    "60, 100 110 9000 120, 0 0 110 120",
+    "60, 1 500 510, 0 0 510",
+    "60, 500 510 1, 0 0 500",
+    "0, 9000 100 110 105, 0 0 110 110",
+  })
+  void startsAtMedianOfFirstThreeValuesUnderClockLimits(
+      long confirmation, String values, String expectedClocks) {
+    EventTime<Long> eventTime =
+        createEventTime(30, confirmation, 1000)
+            .withClockLimits(Duration.ofHours(1), Duration.ofHours(1));
+    PartitionState state = NEW_JOB;
+    List<Long> clocks = new ArrayList<>();
+    for (long value : parseValues(values)) {
+      PartitionClock clock = new PartitionClock(state, eventTime);
+      clock.applyValue(EventTime.NO_CLOCK);
+      clock.applyValue(value);
+      state = clock.captureState(POSITION);
+      boolean hasClock = state.clock() != EventTime.NO_CLOCK;
+      clocks.add(hasClock ? state.clock() : 0);
+      assertThat(state.watermark()).isEqualTo(hasClock ? state.clock() - 30 : Long.MIN_VALUE);
+    }
+
+    assertThat(clocks).isEqualTo(parseValues(expectedClocks));
+  }
+
   @Test
   void startsNewPartitionAtJobWatermarkPlusAllowedDelay() {
     PartitionClock clock =
