@@ -37,10 +37,15 @@ def classify_time(zone, timestamp):
 class PartitionClock:
     def __init__(self):
         self.time = self.watermark = self.expiry_limit = NO_TIME
-        self.run = []
+        self.run, self.first_values = [], []
 
     def observe_time(self, received_at, confirmation):
-        if self.time == NO_TIME or self.time < received_at <= self.time + confirmation:
+        if self.time == NO_TIME:
+            self.first_values.append(received_at)
+            if len(self.first_values) < 3:
+                return
+            self.time = sorted(self.first_values)[1]
+        if self.time < received_at <= self.time + confirmation:
             self.time, self.run = received_at, []
         elif received_at > self.time:
             self.run.append(received_at)

@@ -15,6 +15,7 @@ public interface KeyedContext<K, R> extends RecordContext<R> {
   /**
    * Returns the job watermark for which this task has fired all due timers. It never decreases, but
    * depends on timing: use it to find obsolete state, and {@link #getRecordWatermark} for results.
+   * A checkpoint callback gets the watermark of its checkpoint.
    */
   long getJobWatermark();
 

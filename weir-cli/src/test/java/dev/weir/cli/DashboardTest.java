@@ -264,11 +264,11 @@ class DashboardTest extends ProcessTest {
         .forEach(ProcessHandle::destroyForcibly);
   }
 
-  /** The second reading is older than the retention, which halts the meter job. */
+  /** The third reading is older than the retention, which halts the meter job. */
   private static String createClockJump() {
     String reading =
         "{\"meter_id\":1,\"feeder_id\":1,\"energy_milliwh\":1,\"timestamp\":%1$d,\"received_at\":%1$d}\n";
-    return reading.formatted(Instant.parse("2026-06-01T00:00:00Z").toEpochMilli())
+    return reading.formatted(Instant.parse("2026-06-01T00:00:00Z").toEpochMilli()).repeat(2)
         + reading.formatted(Instant.parse("2020-01-01T00:00:00Z").toEpochMilli());
   }
 }

@@ -139,13 +139,14 @@ class RunCommandTest extends ProcessTest {
         directory.resolve("input.csv"),
         """
         meter_id,feeder_id,timestamp,received_at,energy_milliwh
+        ,,,1800000000000,
         1,1,1800000000000,1800000015000,5
         1,1,1800000015000,1700000000000,5
         """);
     String command = RUN_METER.replace("--input input", "--input input.csv");
     weir.tryCommand(command).assertFailure(6, "halted", "--on-clock-jump");
-    weir.runCommand(command + " --on-clock-jump 0:1=reject");
-    weir.runCommand("verify --input input.csv --output output --on-clock-jump 0:1=reject");
+    weir.runCommand(command + " --on-clock-jump 0:2=reject");
+    weir.runCommand("verify --input input.csv --output output --on-clock-jump 0:2=reject");
   }
 
   @Test

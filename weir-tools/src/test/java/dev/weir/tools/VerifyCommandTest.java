@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Verifies a hand-computed output, and then copies of it with one fault each. */
 class VerifyCommandTest {
   private static final long MONDAY_16_00 = 1_799_078_400_000L;
+  private static final String HEARTBEAT = "{\"received_at\":%d}".formatted(MONDAY_16_00 + 90_000);
 
   @TempDir Path directory;
 
@@ -24,24 +25,26 @@ class VerifyCommandTest {
     writeFile(
         "input/a.csv",
         "meter_id,feeder_id,timestamp,received_at,energy_milliwh",
+        ",,,%d,".formatted(MONDAY_16_00),
+        ",,,%d,".formatted(MONDAY_16_00),
         "7,1,%d,%d,1000".formatted(MONDAY_16_00, MONDAY_16_00 + 15_000),
         "7,1,%d,%d,5".formatted(MONDAY_16_00, MONDAY_16_00 + 930_000),
         "7,1,%d,%d,-30".formatted(MONDAY_16_00 + 15_000, MONDAY_16_00 + 930_000));
-    writeFile("input/b.jsonl", "{\"received_at\":%d}".formatted(MONDAY_16_00 + 90_000));
+    writeFile("input/b.jsonl", HEARTBEAT, HEARTBEAT, HEARTBEAT);
     writeFile(
         "output/checkpoint-000000000001/commit.json",
-        "{\"checkpoint\":1,\"offsets\":{\"0\":2,\"1\":1},\"finished\":[]}");
+        "{\"checkpoint\":1,\"offsets\":{\"0\":4,\"1\":3},\"finished\":[]}");
     writeFile("output/checkpoint-000000000001/billing/0.jsonl", formatBillingRow(0, 1));
     writeFile(
         "output/checkpoint-000000000001/rejected/0.jsonl",
-        "{\"partition\":0,\"offset\":1,\"reason\":\"duplicate\",\"detail\":\"x\"}");
+        "{\"partition\":0,\"offset\":3,\"reason\":\"duplicate\",\"detail\":\"x\"}");
     writeFile(
         "output/checkpoint-000000000001/alarms/0.jsonl",
         "{\"feeder_id\":1,\"minute_start\":%d,\"state\":\"raised\",\"load_w\":60}"
             .formatted(MONDAY_16_00));
     writeFile(
         "output/checkpoint-000000000003/commit.json",
-        "{\"checkpoint\":3,\"offsets\":{\"0\":3,\"1\":1},\"finished\":[0,1]}");
+        "{\"checkpoint\":3,\"offsets\":{\"0\":5,\"1\":3},\"finished\":[0,1]}");
     writeFile("output/checkpoint-000000000003/billing/0.jsonl", formatBillingRow(30, 2));
     writeFile(
         "output/checkpoint-000000000003/usage/0.jsonl",
@@ -51,7 +54,7 @@ class VerifyCommandTest {
 
   @Test
   void acceptsExactOutput() {
-    assertThat(verifyOutput()).isEqualTo(new CommandResult(0, "OK commits=2 records=4 rows=6\n"));
+    assertThat(verifyOutput()).isEqualTo(new CommandResult(0, "OK commits=2 records=8 rows=6\n"));
   }
 
   @Test
@@ -159,15 +162,17 @@ class VerifyCommandTest {
     long year2099 = 4_070_908_800_000L;
     writeFile(
         "input/b.jsonl",
-        "{\"received_at\":%d}".formatted(MONDAY_16_00 + 90_000),
+        HEARTBEAT,
+        HEARTBEAT,
+        HEARTBEAT,
         "{\"received_at\":%d}".formatted(year2099));
     Path commitFile = directory.resolve("output/checkpoint-000000000003/commit.json");
-    Files.writeString(commitFile, Files.readString(commitFile).replace("\"1\":1", "\"1\":2"));
+    Files.writeString(commitFile, Files.readString(commitFile).replace("\"1\":3", "\"1\":4"));
 
-    assertFailure("FAILED: partition=1 offset=1 moves the clock");
-    assertThat(verifyOutput("--on-clock-jump", "1:1=accept").exitCode()).isZero();
-    assertThat(verifyOutput("--on-clock-jump", "1:1=reject").output())
-        .contains("missing:    rejected partition=1 offset=1 reason=invalid");
+    assertFailure("FAILED: partition=1 offset=3 moves the clock");
+    assertThat(verifyOutput("--on-clock-jump", "1:3=accept").exitCode()).isZero();
+    assertThat(verifyOutput("--on-clock-jump", "1:3=reject").output())
+        .contains("missing:    rejected partition=1 offset=3 reason=invalid");
   }
 
   @Test

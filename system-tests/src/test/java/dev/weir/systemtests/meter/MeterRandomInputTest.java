@@ -90,7 +90,7 @@ class MeterRandomInputTest extends FileJobFixture {
 
     assertThat(readValues(RowStream.ALARMS)).hasSizeGreaterThan(10);
     assertThat(readValues(RowStream.REJECTED))
-        .contains("0 0 invalid")
+        .doesNotContain("0 0 invalid")
         .filteredOn(row -> row.endsWith("invalid"))
         .hasSizeGreaterThan(10);
   }

@@ -65,7 +65,7 @@ class MeterRefusalTest extends FileJobFixture {
     long start = parseTime("2020-01-06T10:00:00Z");
     writeOutage(start, start + 61 * MINUTE);
 
-    runJob().assertFailure("offset=2", "FROM..TO");
+    runJob().assertFailure("offset=4", "FROM..TO");
     runAndVerifyJob(
         "--clock-confirmation=1m",
         "--on-clock-jump=2020-01-06T11:00:00Z..2020-01-06T11:10:00Z=accept");
@@ -165,6 +165,8 @@ class MeterRefusalTest extends FileJobFixture {
     for (int partition = 0; partition < 3; partition++) {
       writeCsvPartition(
           partition,
+          formatHeartbeat(start),
+          formatHeartbeat(start),
           formatReading(partition + 1, start, start, 1),
           formatReading(partition + 1, end, end, 1),
           formatReading(partition + 1, end + MINUTE, end + MINUTE, 1));

@@ -262,7 +262,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   @Override
   public long getJobWatermark() {
-    return jobWatermark;
+    return isInCheckpointCallback ? barrierWatermark : jobWatermark;
   }
 
   @Override

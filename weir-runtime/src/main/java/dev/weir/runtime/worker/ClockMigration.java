@@ -123,7 +123,11 @@ final class ClockMigration {
     return plan.listUpstreamSources(operator.name()).isEmpty()
         ? operator
         : new OperatorSnapshot(
-            operator.name(), Long.MIN_VALUE, operator.handles(), operator.latestInputTime(), operator.pendingKeys());
+            operator.name(),
+            Long.MIN_VALUE,
+            operator.handles(),
+            operator.latestInputTime(),
+            operator.pendingKeys());
   }
 
   /**

@@ -61,6 +61,33 @@ final class AddedPartitionTest {
         });
   }
 
+  /** Partition 1 stays open, ahead of the partition that ends and of its successor. */
+  @Test
+  void addsSuccessorBeforeTheEndOfItsPredecessorIsSaved() {
+    SimulatedSource<Long> segments = run.cluster.addSource(true);
+    run.hasEventTime = true;
+    run.source =
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class, segments, "isBounded", (_, _) -> false);
+    run.runScript(
+        () -> {
+          segments.addPartition(
+              CountingCluster.listEntries(0, 100), Duration.ofMillis(2500).toNanos(), 100);
+          segments.addPartition(
+              CountingCluster.listEntries(200, 300), Duration.ofSeconds(20).toNanos(), 100);
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(2));
+          segments.addPartition(CountingCluster.listEntries(100, 200), 1, 1);
+          run.waitForRows(300);
+
+          assertThat(run.output.getPublications())
+              .map(publication -> publication.commit())
+              .filteredOn(commit -> commit.finished().contains(0))
+              .isNotEmpty()
+              .allMatch(commit -> commit.offsets().containsKey("2"));
+        });
+  }
+
   @ParameterizedTest
   @EnumSource
   void addsPartitionBeforeTheBacklogOfAFaultIsSaved(Fault fault) {

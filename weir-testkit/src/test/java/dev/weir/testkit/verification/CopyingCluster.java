@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -65,6 +66,9 @@ final class CopyingCluster {
 
   /** Replaces {@link #sink} for the job with that working directory. */
   final Map<String, Sink> sinksByDirectory = new HashMap<>();
+
+  /** Adds the operators of the job. */
+  Consumer<Pipeline> graph = this::addCopyFunction;
 
   boolean hasTable;
   boolean hasEventTime;
@@ -108,17 +112,7 @@ final class CopyingCluster {
           (definition, _) -> {
             Pipeline pipeline =
                 new Pipeline(sinksByDirectory.getOrDefault(definition.workingDirectory(), sink));
-            var keyed =
-                (hasEventTime
-                        ? pipeline.readSource(
-                            "input", source, EventTime.fromClock(number -> number, Duration.ZERO))
-                        : pipeline.readSource("input", source))
-                    .partitionByKey(number -> number, Codecs.LONG, Codecs.LONG);
-            if (hasTable)
-              keyed =
-                  keyed.connectTable(
-                      pipeline.readKeyedTable("table", table, Long.class, Long.class));
-            keyed.applyFunction("copy", _ -> new CopyFunction()).writeAppends("rows", Row.class);
+            graph.accept(pipeline);
             return pipeline;
           });
       loop.runScenario(
@@ -128,6 +122,18 @@ final class CopyingCluster {
             script.run();
           });
     }
+  }
+
+  private void addCopyFunction(Pipeline pipeline) {
+    var keyed =
+        (hasEventTime
+                ? pipeline.readSource(
+                    "input", source, EventTime.fromClock(number -> number, Duration.ZERO))
+                : pipeline.readSource("input", source))
+            .partitionByKey(number -> number, Codecs.LONG, Codecs.LONG);
+    if (hasTable)
+      keyed = keyed.connectTable(pipeline.readKeyedTable("table", table, Long.class, Long.class));
+    keyed.applyFunction("copy", _ -> new CopyFunction()).writeAppends("rows", Row.class);
   }
 
   /**

@@ -82,7 +82,7 @@ final class HeldWatermarkTest {
 
     assertThat(status.message())
         .isEqualTo(
-            "Partition 0 of prices holds the job watermark back: it has had no record with a clock.");
+            "Partition 0 of prices holds the job watermark back: it has had too few records to start its clock.");
     assertThat(status.watermarks())
         .contains(new WatermarkStatus("join", Long.MIN_VALUE, "prices", 0, 2 * HOUR));
   }

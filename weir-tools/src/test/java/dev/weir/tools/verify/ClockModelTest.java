@@ -80,7 +80,13 @@ class ClockModelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900000 0 15, 15", "0 900000 15, 15", "0 15 900000, 15", "-900000 0 15, 15", "0 15 30, 30"})
+  @CsvSource({
+    "900000 0 15, 15",
+    "0 900000 15, 15",
+    "0 15 900000, 15",
+    "-900000 0 15, 15",
+    "0 15 30, 30"
+  })
   void startsAtMedianOfFirstThreeValues(String receivedTimes, long expectedClock) {
     model = createModel(Long.MIN_VALUE, 60);
     List<Long> times = parseTimes(receivedTimes);

@@ -82,8 +82,8 @@ final class InputCheck {
   }
 
   /**
-   * Returns a source whose watermark has advanced at a time that no passed check covers. No
-   * partition can join a source that has ended, so only a later check covers that.
+   * Returns a source whose watermark has advanced at a time that no passed check covers. The end of
+   * a partition releases the watermark that its successor needs, so only a later check covers that.
    */
   Optional<String> findUncheckedSource(PendingCheckpoint checkpoint) {
     return checkpoint.getAdvanceNanosBySource().entrySet().stream()
@@ -93,19 +93,21 @@ final class InputCheck {
               return requestNanos == null
                   || advance.getValue() - requestNanos > VALIDITY.toNanos()
                   || (requestNanos - checkpoint.getAcknowledgedNanos() < 0
-                      && endsSource(checkpoint, advance.getKey()));
+                      && endsPartition(checkpoint, advance.getKey()));
             })
         .map(Map.Entry::getKey)
         .findFirst();
   }
 
-  private boolean endsSource(PendingCheckpoint checkpoint, String sourceName) {
+  private boolean endsPartition(PendingCheckpoint checkpoint, String sourceName) {
     return savedSources.get().stream()
         .filter(saved -> saved.name().equals(sourceName))
-        .anyMatch(saved -> !isFinished(saved) && isFinished(checkpoint.mergeSource(saved)));
+        .anyMatch(saved -> countFinished(checkpoint.mergeSource(saved)) > countFinished(saved));
   }
 
-  private static boolean isFinished(SourceSnapshot source) {
-    return source.partitions().stream().allMatch(partition -> partition.position().isFinished());
+  private static long countFinished(SourceSnapshot source) {
+    return source.partitions().stream()
+        .filter(partition -> partition.position().isFinished())
+        .count();
   }
 }

@@ -59,7 +59,7 @@ final class StageWatermarks {
                         status.partition(),
                         status.source(),
                         status.watermark() == Long.MIN_VALUE
-                            ? "it has had no record with a clock"
+                            ? "it has had too few records to start its clock"
                             : "its watermark is " + Instant.ofEpochMilli(status.watermark())));
   }
 
