@@ -11,12 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class InitialState {
   private final @Nullable History history;
-  private final Rules rules;
   private final List<Rules.Tariff> tariffsByRound = new ArrayList<>();
 
   InitialState(@Nullable History history, Rules rules) {
     this.history = history;
-    this.rules = rules;
     if (history == null) return;
     for (int round = 0; round < history.roundCount(); round++) {
       tariffsByRound.add(rules.computeTariff(history.schedule().computeTimestamp(round)));
