@@ -34,7 +34,17 @@ No decision depends on time or on earlier records. The timer is gone: an invalid
 ## Cost
 
 The fast JSON scanner hashes an unknown name without allocating, and remembers each field's last spelling, so camel case takes the path of snake case.
-A record that has no rival runs the same method handles as before. Values with a schema id now take the path of messages, because their headers are read.
+A record that no other record could replace runs the same method handles as before. Values with a schema id now take the path of messages, because their headers are read; that cost was not measured.
+
+Thread CPU in ns to decode one reading, in three alternating runs on a loaded machine:
+
+| Input | Before | After |
+| --- | --- | --- |
+| Protobuf | 24.9, 25.1, 26.3 | 25.3, 25.3, 25.3 |
+| JSON | 128, 128, 128 | 131, 131, 131 |
+| JSON with two unknown fields | 199, 202, 243 | 203, 211, 210 |
+
+With `List.of()` instead of null for "no unknown structure", JSON took 140 ns.
 
 **Tests.** `RecordSelectionTest`, `AmbiguousRecordTest`, `FramedDecoderTest`, `AvroUnitsTest`, `AvroBindingTest`, `FieldNamesTest`, `NestedMessageTest.readsLastEntryOfRepeatedMapKey`,
 `KafkaInputOptionsTest.readsSchemaIdsFromHeadersAndHaltsAtAnotherUnit` and `MeterRulesTest.matchesJsonNamesAndRejectsHeartbeatThatMayBeReading`.

@@ -53,8 +53,8 @@ final class TextFields implements FieldValues {
   private final String[] texts;
   private boolean hasUnknownJsonField;
 
-  /** The text of each object and array in a field that the format does not name. */
-  private List<CharSequence> unknownStructures = List.of();
+  /** The text of each object and array in a field that the format does not name, if any. */
+  private @Nullable List<CharSequence> unknownStructures;
 
   /** The fields whose names {@code unknownStructures} contain, or null until a format asks. */
   private @Nullable BitSet nestedIndexes;
@@ -92,26 +92,26 @@ final class TextFields implements FieldValues {
   }
 
   void recordUnknownStructure(CharSequence text) {
-    if (unknownStructures.isEmpty()) unknownStructures = new ArrayList<>();
+    if (unknownStructures == null) unknownStructures = new ArrayList<>();
     unknownStructures.add(text);
   }
 
   @Override
   public boolean hasUnknownStructure() {
-    return !unknownStructures.isEmpty();
+    return unknownStructures != null;
   }
 
   @Override
   public boolean isInUnknownStructure(int index) {
-    if (unknownStructures.isEmpty()) return false;
+    if (unknownStructures == null) return false;
     if (nestedIndexes == null)
       nestedIndexes = JsonText.findNestedFields(unknownStructures, FieldNames.forNames(names));
     return nestedIndexes.get(index);
   }
 
   private void releaseUnknownStructures() {
-    if (unknownStructures.isEmpty()) return;
-    unknownStructures = List.of();
+    if (unknownStructures == null) return;
+    unknownStructures = null;
     nestedIndexes = null;
   }
 
