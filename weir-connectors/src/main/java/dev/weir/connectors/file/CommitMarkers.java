@@ -30,11 +30,16 @@ record CommitMarkers(Path root, Path outputDirectory) {
     return DurableFiles.listEntries(root).stream().max(Comparator.naturalOrder());
   }
 
-  /** Returns the name of the last committed checkpoint if it was exposed. */
-  Optional<String> findExposedName() throws IOException {
-    return findLastMarker()
-        .filter(marker -> Files.notExists(resolveContent(marker)))
-        .map(marker -> String.valueOf(marker.getFileName()));
+  /** {@code name} is that of the last committed checkpoint, or empty if there is none. */
+  record LastCommit(String name, boolean isExposed) {}
+
+  LastCommit readLastCommit() throws IOException {
+    return (Files.isDirectory(outputDirectory) ? findLastMarker() : Optional.<Path>empty())
+        .map(
+            marker ->
+                new LastCommit(
+                    String.valueOf(marker.getFileName()), Files.notExists(resolveContent(marker))))
+        .orElse(new LastCommit("", false));
   }
 
   /** Exposes the checkpoint of a durable marker, unless another session has done so. */

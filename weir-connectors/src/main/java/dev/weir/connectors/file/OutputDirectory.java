@@ -33,16 +33,9 @@ record OutputDirectory(Path path) {
     return new CommitMarkers(path.resolve("_commits-v1"), path);
   }
 
-  /** Lists the directory once and reads one file, whichever older checkpoints exist. */
+  /** Lists the directory and reads one file, whichever older checkpoints exist. */
   Optional<CommitRecord> readLastCommit() throws IOException {
-    Optional<String> exposedName =
-        Files.isDirectory(path) ? getMarkers().findExposedName() : Optional.empty();
     Optional<String> lastName = findLastCheckpointName();
-    if (exposedName.isPresent() && exposedName.get().compareTo(lastName.orElse("")) > 0) {
-      throw new JobHaltedException(
-          "The output %s is behind the state: %s was published and then removed. Restore that directory, or at least its %s: the newest checkpoint directory must stay."
-              .formatted(path, exposedName.get(), COMMIT_FILE_NAME));
-    }
     while (lastName.isPresent()) {
       try {
         return Optional.of(readCommit(lastName.get()));
@@ -86,9 +79,25 @@ record OutputDirectory(Path path) {
             .formatted(commitFile, commit.checkpoint()));
   }
 
+  /**
+   * A listing during a commit can miss both the new checkpoint and the previous one, which a
+   * consumer may then remove. One that lacks the marked checkpoint is therefore repeated if the
+   * marker has changed.
+   */
   private Optional<String> findLastCheckpointName() throws IOException {
-    return reduceNames(
-        names -> names.filter(CHECKPOINT_NAME.asMatchPredicate()).max(Comparator.naturalOrder()));
+    while (true) {
+      CommitMarkers.LastCommit marked = getMarkers().readLastCommit();
+      Optional<String> lastName =
+          reduceNames(
+              names ->
+                  names.filter(CHECKPOINT_NAME.asMatchPredicate()).max(Comparator.naturalOrder()));
+      if (marked.name().compareTo(lastName.orElse("")) <= 0) return lastName;
+      if (!marked.equals(getMarkers().readLastCommit())) continue;
+      if (!marked.isExposed()) return lastName;
+      throw new JobHaltedException(
+          "The output %s is behind the state: %s was published and then removed. Restore that directory, or at least its %s: the newest checkpoint directory must stay."
+              .formatted(path, marked.name(), COMMIT_FILE_NAME));
+    }
   }
 
   /** An old job has millions of entries, so they are never held together. */

@@ -133,6 +133,28 @@ class DirectorySinkTest extends FencingContract {
         .hasMessageContaining("checkpoint-000000000011 has no commit.json");
   }
 
+  /** A listing of several blocks can miss both an entry that is added and one that is removed. */
+  @Test
+  void readsLastCommitWhileConsumerMovesOlderCheckpoints() throws Exception {
+    try (SinkSession session = sink.openSession(createContext(1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      for (int index = 0; index < 5000; index++) Files.createFile(output.resolve("_other" + index));
+      publishCheckpoint(session, 1);
+      Future<?> publications =
+          executor.submit(
+              () -> {
+                for (long checkpoint = 2; checkpoint <= 100; checkpoint++) {
+                  publishCheckpoint(session, checkpoint);
+                  String name = OutputDirectory.formatCheckpointName(checkpoint - 1);
+                  Files.move(output.resolve(name), output.resolve("_" + name));
+                }
+                return null;
+              });
+      while (!publications.isDone()) assertThat(sink.readLastCommit()).isPresent();
+      publications.get();
+    }
+  }
+
   @Test
   void haltsInsteadOfRepublishingADeletedNewestCheckpoint() throws IOException {
     for (long checkpoint : List.of(1, 2)) {
