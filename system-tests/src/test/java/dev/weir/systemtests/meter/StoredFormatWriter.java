@@ -37,7 +37,7 @@ final class StoredFormatWriter {
    */
   private static final Pattern OMITTED_FILE =
       Pattern.compile(
-          "(state|cluster)/(local|pids|logs|credentials)/.*|"
+          "(state|cluster)/((local|pids|logs|credentials)/.*|zookeeper/identity)|"
               + "kafka/broker-0\\..*|kafka/.*\\.(time)?index");
 
   private static final int KILLED_EXIT_CODE = 137;
