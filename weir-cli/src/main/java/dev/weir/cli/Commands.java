@@ -36,6 +36,7 @@ final class Commands {
     commands.put("savepoint", ControlCommands.Savepoint.class);
     commands.put("stop", ControlCommands.Stop.class);
     commands.put("cancel", ControlCommands.Cancel.class);
+    commands.put("delete", ControlCommands.Delete.class);
     commands.put("resume", SubmitCommands.Resume.class);
     commands.put("upgrade", SubmitCommands.Upgrade.class);
     commands.put("rescale", ControlCommands.Rescale.class);

@@ -11,6 +11,7 @@ import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClusterCommandTest extends ProcessTest {
@@ -63,6 +64,16 @@ class ClusterCommandTest extends ProcessTest {
                 row.get("label")
                     .asText()
                     .equals(row.get("number").asLong() < stopOffset ? "first" : "second"));
+
+    weir.tryCommand("delete copy --cluster cluster").assertFailure(3, "has not ended");
+    String copyId = weir.readJson("cancel copy --cluster cluster").get("id").asText();
+    weir.runCommand("delete copy --cluster cluster");
+    weir.tryCommand("delete copy --cluster cluster").assertFailure(4, "copy");
+    try (Stream<Path> paths = Files.walk(directory.resolve("cluster/snapshots/jobs/" + copyId))) {
+      // A worker whose attempt has ended may still complete an upload.
+      assertThat(paths.filter(Files::isRegularFile).map(Path::toString))
+          .noneMatch(path -> path.contains("/definitions/"));
+    }
   }
 
   @Test

@@ -67,6 +67,17 @@ public final class ControlCommands {
     }
   }
 
+  /** {@code weir delete}. */
+  @Command(
+      description = "Delete a job that has ended, with its state and savepoints. Its output stays.")
+  public static final class Delete extends JobCommand {
+    @Override
+    Result runCommand(ApiClient client) {
+      client.deleteJob(jobName);
+      return new Result(Map.of("deleted", jobName), "Deleted the job %s.".formatted(jobName));
+    }
+  }
+
   /** {@code weir rescale}. */
   @Command(description = "Take a checkpoint and restart from it with another parallelism.")
   public static final class Rescale extends JobCommand {

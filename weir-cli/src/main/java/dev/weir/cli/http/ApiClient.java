@@ -81,10 +81,10 @@ public final class ApiClient implements AutoCloseable {
     if (body.length > ApiRoutes.MAX_JSON_BYTES) {
       throw new ConfigurationException("The job's flags and files exceed the limit of 32 MiB");
     }
-    leader.sendChange(path + createGenerationQuery(submission.name()), body);
+    leader.sendChange("POST", path + createGenerationQuery(submission.name()), body);
   }
 
-  /** With the generation, no attempt of a submission takes effect after a later command. */
+  /** With the generation, no attempt of a request takes effect after a later command. */
   private String createGenerationQuery(String jobName) {
     try {
       return "?generation="
@@ -112,15 +112,20 @@ public final class ApiClient implements AutoCloseable {
   }
 
   public long stopJob(String jobName) {
-    return parseSavepoint(leader.sendChange(getJobPath(jobName) + "/stop", NO_BODY));
+    return parseSavepoint(leader.sendChange("POST", getJobPath(jobName) + "/stop", NO_BODY));
   }
 
   public void cancelJob(String jobName) {
-    leader.sendChange(getJobPath(jobName) + "/cancel", NO_BODY);
+    leader.sendChange("POST", getJobPath(jobName) + "/cancel", NO_BODY);
+  }
+
+  public void deleteJob(String jobName) {
+    leader.sendChange("DELETE", getJobPath(jobName) + createGenerationQuery(jobName), NO_BODY);
   }
 
   public void rescaleJob(String jobName, int parallelism) {
-    leader.sendChange(getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
+    leader.sendChange(
+        "POST", getJobPath(jobName) + "/rescale", encodeJson(new Rescale(parallelism)));
   }
 
   public void drainWorker(String workerName) {

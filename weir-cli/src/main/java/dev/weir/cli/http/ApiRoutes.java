@@ -135,6 +135,7 @@ public final class ApiRoutes {
     addReadRoute(routes, job + "/generation", respondWith(this::getGeneration));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
+    routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
     routes.post(job + "/stop", respondWith(this::stopJob));

@@ -127,11 +127,11 @@ final class LeaderClient implements AutoCloseable {
   }
 
   /** All attempts have the same id, by which the leader recognizes one that has taken effect. */
-  byte[] sendChange(String path, byte[] body) {
+  byte[] sendChange(String method, String path, byte[] body) {
     AttemptHistory history = new AttemptHistory(UUID.randomUUID().toString());
     try {
       return sendUntilAnswered(
-          "POST",
+          method,
           path + (path.contains("?") ? "&" : "?") + "request_id=" + history.requestId,
           body,
           history);

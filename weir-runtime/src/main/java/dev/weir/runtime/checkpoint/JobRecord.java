@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param spec the latest command. The other components are what has taken effect.
  * @param configuration null until the first submission is accepted
  * @param origin null unless the job has started from a savepoint
+ * @param isDeleted whether the job is deleted, and the snapshot store may still have objects of it
  * @param submissionNumber orders the heap reservations of the cluster's jobs
  */
 public record JobRecord(
@@ -41,7 +42,8 @@ public record JobRecord(
     List<Share> shares,
     @Nullable Origin origin,
     RequestLog requests,
-    long submissionNumber) {
+    long submissionNumber,
+    boolean isDeleted) {
   /** A record with a pending spec has two configurations, which may fit only when compressed. */
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
@@ -75,6 +77,8 @@ public record JobRecord(
    */
   public record Goal(JobState state, String message, boolean publishesFirst) {
     public static final Goal RUN = new Goal(JobState.RUNNING, "", true);
+    public static final Goal CANCELLED =
+        new Goal(JobState.CANCELLED, "Cancelled by an operator.", false);
 
     public static Goal createStopped(long savepoint) {
       return new Goal(JobState.STOPPED, "Stopped with savepoint %d.".formatted(savepoint), true);
@@ -103,7 +107,8 @@ public record JobRecord(
         List.of(),
         null,
         RequestLog.EMPTY,
-        0);
+        0,
+        false);
   }
 
   public static String getKey(String jobName) {
@@ -201,6 +206,29 @@ public record JobRecord(
         : published;
   }
 
+  /** Keeps only the shares, and what makes the repetitions of requests harmless. */
+  public JobRecord markDeleted() {
+    return createEmpty(name, id, term)
+        .copyRecord(
+            copy -> {
+              copy.epoch = epoch;
+              copy.spec = spec;
+              copy.shares = shares;
+              copy.requests = requests;
+              copy.isDeleted = true;
+            });
+  }
+
+  /** Frees the name of a deleted job, whose objects are gone. */
+  public JobRecord withNewId(String newId) {
+    return copyRecord(
+        copy -> {
+          copy.id = newId;
+          copy.epoch = 0;
+          copy.isDeleted = false;
+        });
+  }
+
   /** Starts a new attempt, which shares no checkpoint number with an earlier one. */
   public JobRecord withNextEpoch(int epochStep, int newWorkerCount) {
     return copyRecord(
@@ -251,6 +279,7 @@ public record JobRecord(
 
   /** The components that change. */
   private final class Copy {
+    String id = id();
     long term = term();
     long epoch = epoch();
     int workerCount = workerCount();
@@ -262,6 +291,7 @@ public record JobRecord(
     @Nullable Origin origin = origin();
     RequestLog requests = requests();
     long submissionNumber = submissionNumber();
+    boolean isDeleted = isDeleted();
 
     JobRecord buildRecord() {
       return new JobRecord(
@@ -277,7 +307,8 @@ public record JobRecord(
           shares,
           origin,
           requests,
-          submissionNumber);
+          submissionNumber,
+          isDeleted);
     }
   }
 }

@@ -29,7 +29,8 @@ public record JobSpec(
     UPGRADE,
     RESCALE,
     STOP,
-    CANCEL
+    CANCEL,
+    DELETE
   }
 
   /**

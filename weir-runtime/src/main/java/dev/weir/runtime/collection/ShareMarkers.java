@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Records in the snapshot store which <em>forks</em> have started from one job's savepoints,
  * because a backup of the metadata may lack their {@link JobRecord.Share}. Its methods block.
  *
- * <p>Invariant: a marker is durable before its fork's preparation begins. It is never deleted, and
- * has no effect in a cluster whose metadata knows the fork.
+ * <p>Invariant: a marker is durable before its fork's preparation begins. It is deleted only with
+ * the last objects of its job, and has no effect in a cluster whose metadata knows the fork.
  */
 public final class ShareMarkers {
   private static final String PREFIX = ObjectNames.DATA_PREFIX + "shares-v1/";
@@ -51,6 +51,10 @@ public final class ShareMarkers {
     this.platform = platform;
     this.parentId = parentId;
     objects = platform.objects().withPrefix(JobRecord.getPrefix(parentId));
+  }
+
+  static boolean isMarker(String name) {
+    return name.startsWith(PREFIX);
   }
 
   /** Returns the marker's name, which holds all of its information. */
@@ -93,7 +97,7 @@ public final class ShareMarkers {
       JobRecord record = findRecord(jobName).orElse(null);
       if (record == null) continue;
       namesById.put(record.id(), jobName);
-      if (record.configuration() != null) checkedIds.add(record.id());
+      if (hasOwnShares(record)) checkedIds.add(record.id());
     }
     Set<String> savepointNames = readFullNames(parentId, savepoint.manifestObject());
     for (ObjectInfo object : storedObjects) {
@@ -161,11 +165,16 @@ public final class ShareMarkers {
   /** Returns whether the fork has a manifest for which the metadata does not account. */
   private boolean isUnknownFork(String name, String id) throws IOException {
     Optional<JobRecord> record = findRecord(name).filter(found -> found.id().equals(id));
-    if (record.isPresent() && record.get().configuration() != null) return false;
+    if (record.filter(ShareMarkers::hasOwnShares).isPresent()) return false;
     ObjectAudit audit = new ObjectAudit(platform.objects().withPrefix(JobRecord.getPrefix(id)));
     return record.isPresent()
         ? ObjectAudit.findLaterManifest(audit.listNames(), record.get()).isPresent()
         : audit.listNames().stream().anyMatch(ObjectNames::isManifestName);
+  }
+
+  /** Returns whether the metadata has a share for each savepoint that this job reads. */
+  private static boolean hasOwnShares(JobRecord record) {
+    return record.configuration() != null || record.isDeleted();
   }
 
   private Optional<JobRecord> findRecord(String jobName) throws IOException {

@@ -46,7 +46,7 @@ final class CommandRouter {
 
   private boolean isSubmitted(String name) {
     return submittedNames.contains(name)
-        || jobs.findRecord(name).filter(record -> record.spec().isPending()).isPresent();
+        || jobs.findRecord(name).filter(record -> record.spec().target() != null).isPresent();
   }
 
   /** Returns the generation of each job's spec. That of any other name is 0. */
@@ -81,7 +81,7 @@ final class CommandRouter {
     return runCommand(name, addGeneration(name, tag), commands -> commands.upgradeJob(submission));
   }
 
-  /** A definition is stored before its command is written, and other commands may overtake it. */
+  /** Others may overtake a command that uses the snapshot store before it is written. */
   private RequestTag addGeneration(String name, RequestTag tag) {
     return tag.withDefaultGeneration(
         jobs.findRecord(name).map(record -> record.spec().generation()).orElse(0L));
@@ -92,6 +92,16 @@ final class CommandRouter {
     return isSubmitted(name)
         ? runRequest(name, tag, () -> claimAndRun(name, tag, JobCommands::cancelJob))
         : runCommand(name, tag, JobCommands::cancelJob);
+  }
+
+  CompletableFuture<Long> deleteJob(String name, RequestTag tag) {
+    return runCommand(
+        name,
+        addGeneration(name, tag),
+        commands -> {
+          startPoints.checkNotCopied(jobs.getJob(name).getContext().getRecord().id(), _ -> true);
+          return commands.deleteJob();
+        });
   }
 
   /** Runs {@code command} on a job that exists. */
@@ -138,7 +148,8 @@ final class CommandRouter {
 
   CompletableFuture<Void> deleteSavepoint(String name, long checkpoint) {
     JobController job = jobs.getJob(name);
-    startPoints.checkNotCopied(job.getContext().getRecord().id(), checkpoint);
+    startPoints.checkNotCopied(
+        job.getContext().getRecord().id(), startPoint -> startPoint.getCheckpoint() == checkpoint);
     return new JobSavepoints(job).deleteSavepoint(checkpoint);
   }
 }

@@ -277,6 +277,11 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> deleteJob(String jobName, RequestTag tag) {
+    return runCommand(commands -> commands.deleteJob(jobName, tag));
+  }
+
+  @Override
   public CompletableFuture<JobSubmission> getSubmission(String jobName) {
     return runOnLeader(
         current -> JobCommands.readSubmission(current.getJobs().getJob(jobName).getContext()));

@@ -71,7 +71,9 @@ final class JobRegistry {
    * submission repeats it.
    */
   CompletableFuture<JobController> claimJob(String name) {
-    return claimsByName.computeIfAbsent(name, this::startClaim);
+    return findClaimedJob(name)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> claimsByName.computeIfAbsent(name, this::startClaim));
   }
 
   private CompletableFuture<JobController> startClaim(String name) {
@@ -90,11 +92,8 @@ final class JobRegistry {
                 context.fenceHandler().run();
                 return;
               }
-              JobController job = controllerFactory.apply(store.get());
-              jobsByName.put(name, job);
               claimFailuresByName.remove(name);
-              job.start();
-              claim.complete(job);
+              claim.complete(startController(store.get()));
             },
             failure -> {
               String message = "Cannot load the job %s: %s".formatted(name, failure.getMessage());
@@ -104,6 +103,19 @@ final class JobRegistry {
                   new RequestException(RequestException.Reason.UNLOADED, message));
             });
     return claim;
+  }
+
+  /** A controller serves one job id, and the name of a deleted job gets a new one. */
+  private JobController startController(JobRecordStore store) {
+    JobController job = controllerFactory.apply(store);
+    jobsByName.put(store.getRecord().name(), job);
+    store.setChangeListener(
+        previous -> {
+          if (!previous.id().equals(store.getRecord().id())) startController(store);
+          job.handleRecordChange(previous);
+        });
+    job.start();
+    return job;
   }
 
   private Retrier getRetrier(String name) {

@@ -120,7 +120,8 @@ final class StartPoints {
   private CompletableFuture<?> addShare(
       JobContext parent, JobRecord fork, CheckpointRef savepoint) {
     // A job with state never starts from a savepoint: the submission is a repetition, or refused.
-    if (fork.configuration() != null) return CompletableFuture.completedFuture(null);
+    if (fork.configuration() != null || fork.isDeleted())
+      return CompletableFuture.completedFuture(null);
     JobRecord.Share share = new JobRecord.Share(fork.name(), savepoint);
     ShareMarkers markers = new ShareMarkers(context.platform(), parent.getRecord().id());
     return parent
@@ -139,14 +140,13 @@ final class StartPoints {
   }
 
   /** Refuses the deletion of a savepoint from which a pending spec starts. */
-  void checkNotCopied(String jobId, long checkpoint) {
+  void checkNotCopied(String jobId, Predicate<StartPoint> isAffected) {
     for (JobRecord record : jobs.listRecords()) {
       JobSpec.Target target = record.spec().target();
       StartPoint startPoint = target == null ? null : target.startPoint();
-      if (startPoint != null
-          && startPoint.jobId().equals(jobId)
-          && startPoint.getCheckpoint() == checkpoint)
-        throw RequestException.createRefusal("A new job is copying savepoint " + checkpoint);
+      if (startPoint != null && startPoint.jobId().equals(jobId) && isAffected.test(startPoint))
+        throw RequestException.createRefusal(
+            "A new job is copying savepoint " + startPoint.getCheckpoint());
     }
   }
 
@@ -168,6 +168,8 @@ final class StartPoints {
 
   private boolean isUnused(JobRecord.Share share) {
     return jobs.findClaimedJob(share.jobName())
+        // The savepoints that a deleted fork retains may reference this job's objects.
+        .filter(fork -> !getRecord(fork).isDeleted())
         .filter(
             fork -> getRecord(fork).configuration() == null || fork.getCollector().isIndependent())
         .isPresent();

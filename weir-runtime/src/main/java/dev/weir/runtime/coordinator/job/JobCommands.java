@@ -20,6 +20,7 @@ import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.state.storage.ContentObjects;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -33,17 +34,16 @@ import org.jspecify.annotations.Nullable;
  * is pending, an equal request joins it, a stop or cancel may replace it, and others are refused.
  */
 public final class JobCommands {
-  private static final JobRecord.Goal CANCELLED_GOAL =
-      new JobRecord.Goal(JobState.CANCELLED, "Cancelled by an operator.", false);
-
   private final JobController controller;
   private final JobContext job;
   private final RequestTag tag;
+  private final String jobId;
 
   public JobCommands(JobController controller, RequestTag tag) {
     this.controller = controller;
     this.tag = tag;
     job = controller.getContext();
+    jobId = job.getRecord().id();
   }
 
   /** Returns the result of an earlier attempt of this request, if the record has one. */
@@ -168,13 +168,46 @@ public final class JobCommands {
         record -> {
           boolean endsJob = controller.isActive() || record.spec().isPending(Action.SUBMIT);
           return replaceSpec(record, Action.CANCEL, null)
-              .withGoal(endsJob ? CANCELLED_GOAL : record.goal())
+              .withGoal(endsJob ? JobRecord.Goal.CANCELLED : record.goal())
               .withOutcome(Outcome.APPLIED);
         });
   }
 
+  /** The job is gone with the write, and {@link JobPurger} then removes its objects. */
+  public CompletableFuture<Long> deleteJob() {
+    checkEnded(job.getRecord());
+    return SpecReconciler.checkStoreNotAhead(job)
+        .thenCompose(
+            _ ->
+                new JobSavepoints(controller)
+                    .markUnknownForks(job.getRecord().checkpoints().savepoints()))
+        .thenCompose(
+            _ ->
+                runCommand(
+                    record -> {
+                      checkEnded(record);
+                      return replaceSpec(record, Action.DELETE, null).markDeleted();
+                    }));
+  }
+
+  private static void checkEnded(JobRecord record) {
+    if (record.needsAttempt() || record.spec().isPending())
+      throw createRefusal(
+          "The job %s has not ended. Stop or cancel it first.".formatted(record.name()));
+  }
+
+  private JobRecord checkNotDeleted(JobRecord record) {
+    if (!record.isDeleted() && record.id().equals(jobId)) return record;
+    throw createRefusal(
+        "The job %s is deleted, and its name is in use until its objects are gone. Jobs that started from its savepoints may still read them: %s. Choose another --name."
+            .formatted(
+                record.name(),
+                record.shares().stream().map(JobRecord.Share::jobName).distinct().toList()));
+  }
+
   private CompletableFuture<Long> runWithConfiguration(
       JobSubmission submission, BiFunction<JobRecord, Configuration, JobRecord> decision) {
+    checkNotDeleted(job.getRecord());
     return controller
         .getDefinitions()
         .storeDefinition(
@@ -188,7 +221,7 @@ public final class JobCommands {
   /** {@code decision} leaves the spec pending only if the request shares its outcome. */
   private CompletableFuture<Long> runCommand(UnaryOperator<JobRecord> decision) {
     return job.store()
-        .updateRecord(decision)
+        .updateRecord(record -> decision.apply(checkNotDeleted(record)))
         .thenCompose(
             _ ->
                 job.getRecord().spec().isPending()
@@ -221,8 +254,7 @@ public final class JobCommands {
     Long expected = tag.expectedGeneration();
     if (expected != null
         && !isGenerationCurrent(spec)
-        && (spec.action() == Action.STOP
-            || spec.action() == Action.CANCEL
+        && (Set.of(Action.STOP, Action.CANCEL, Action.DELETE).contains(spec.action())
             || spec.generation() != expected + 1)) throw SpecReconciler.createWithdrawal(spec);
   }
 

@@ -84,6 +84,7 @@ public final class JobController implements AttemptListener {
   private final CheckpointRequests requests = new CheckpointRequests();
   private final SpecReconciler reconciler;
   private final JobHalter halter;
+  private final JobPurger purger;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final DefinitionCollector definitions;
@@ -127,11 +128,11 @@ public final class JobController implements AttemptListener {
     supervisor = new WorkerSupervisor(job, monitor, placements);
     reconciler = new SpecReconciler(this);
     halter = new JobHalter(this);
+    purger = new JobPurger(job);
     isSuspended = !leader.settings().resumesJobs();
   }
 
   public void start() {
-    job.store().setChangeListener(this::handleRecordChange);
     if (isSuspended) {
       var _ =
           reconciler.recordFailure(
@@ -142,9 +143,9 @@ public final class JobController implements AttemptListener {
     reconcileJob();
   }
 
-  private void handleRecordChange(JobRecord previous) {
+  public void handleRecordChange(JobRecord previous) {
     Goal goal = job.getRecord().goal();
-    if (goal.state() == JobState.CANCELLED && !goal.equals(previous.goal())) {
+    if (goal.equals(Goal.CANCELLED) && !goal.equals(previous.goal())) {
       abortWork(goal);
       finishJob();
     }
@@ -241,6 +242,10 @@ public final class JobController implements AttemptListener {
   }
 
   public void handleTick() {
+    if (job.getRecord().isDeleted()) {
+      purger.handleTick();
+      return;
+    }
     restarts.handleTick();
     halter.handleTick();
     if (isActive()) placements.recordFailedLoads();

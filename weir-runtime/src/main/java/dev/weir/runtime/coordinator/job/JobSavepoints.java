@@ -9,6 +9,7 @@ import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -110,13 +111,7 @@ public final class JobSavepoints {
   }
 
   public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
-    CheckpointRef savepoint = findSavepoint(checkpoint);
-    ShareMarkers markers = new ShareMarkers(job.leader().platform(), job.getRecord().id());
-    return job.callSnapshotStore(
-            () -> {
-              markers.markUnknownForks(savepoint);
-              return true;
-            })
+    return markUnknownForks(List.of(findSavepoint(checkpoint)))
         .thenCompose(
             _ ->
                 job.store()
@@ -124,6 +119,16 @@ public final class JobSavepoints {
                         record ->
                             record.withCheckpoints(
                                 record.checkpoints().withoutSavepoint(checkpoint))));
+  }
+
+  /** Precedes the removal of {@code savepoints} from the record. */
+  CompletableFuture<Boolean> markUnknownForks(List<CheckpointRef> savepoints) {
+    ShareMarkers markers = new ShareMarkers(job.leader().platform(), job.getRecord().id());
+    return job.callSnapshotStore(
+        () -> {
+          for (CheckpointRef savepoint : savepoints) markers.markUnknownForks(savepoint);
+          return true;
+        });
   }
 
   public CheckpointRef findSavepoint(long checkpoint) {

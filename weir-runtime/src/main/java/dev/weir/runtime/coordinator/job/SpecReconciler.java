@@ -109,6 +109,7 @@ final class SpecReconciler {
         switch (laterSpec.action()) {
           case CANCEL -> "Cancelled by an operator";
           case STOP -> "Stopped by an operator";
+          case DELETE -> "Deleted by an operator";
           case SUBMIT, UPGRADE, RESCALE -> "Other commands have changed the job";
         };
     return createRefusal(
@@ -131,7 +132,7 @@ final class SpecReconciler {
 
   private CompletableFuture<?> startRun(Run run) {
     return switch (run.spec.action()) {
-      case SUBMIT -> checkStoreNotAhead().thenCompose(_ -> prepareJob(run));
+      case SUBMIT -> checkStoreNotAhead(job).thenCompose(_ -> prepareJob(run));
       case UPGRADE -> {
         if (!controller.isActive()) throw createRefusal(Upgrade.NOT_RUNNING_MESSAGE);
         run.upgrade = new Upgrade(controller, run.getTarget());
@@ -144,6 +145,8 @@ final class SpecReconciler {
           controller.isActive()
               ? controller.getVerifier().preverifyTables().thenCompose(_ -> stopJob(run.spec))
               : stopJob(run.spec);
+      // JobPurger writes the outcome.
+      case DELETE -> run.result;
       case RESCALE, CANCEL ->
           throw new IllegalStateException(
               "action=%s is never pending".formatted(run.spec.action()));
@@ -153,7 +156,7 @@ final class SpecReconciler {
   /**
    * A copy of the metadata that continued in another output would delete the original's objects.
    */
-  private CompletableFuture<Void> checkStoreNotAhead() {
+  static CompletableFuture<Void> checkStoreNotAhead(JobContext job) {
     if (job.getRecord().configuration() == null) return CompletableFuture.completedFuture(null);
     return job.callSnapshotStore(() -> new ObjectAudit(job.createRetryingObjects()).listNames())
         .thenAccept(

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobMonitor {
   static final DocumentFormat<Document> FORMAT =
-      new DocumentFormat<>("job-history", 1, Document.class);
+      new DocumentFormat<>("job-history", 2, Document.class);
   private static final String PARENT_KEY = "job-history";
 
   /** The period of stores while there is a backlog, and of reads of a missing manifest. */
@@ -40,7 +40,8 @@ public final class JobMonitor {
   /** A smaller backlog is within the error of the samples. */
   private static final long MIN_BACKLOG_MILLIS = 1000;
 
-  record Document(long term, JobHistory.State history, LagTracker.State lag)
+  /** {@code jobId} is null in version 1, before which no name could be used again. */
+  record Document(long term, @Nullable String jobId, JobHistory.State history, LagTracker.State lag)
       implements HistoryStore.Document {}
 
   private final JobContext job;
@@ -210,6 +211,7 @@ public final class JobMonitor {
   }
 
   private void restoreDocument(Document stored) {
+    if (stored.jobId() != null && !stored.jobId().equals(job.getRecord().id())) return;
     job.history().restoreState(stored.history(), job.getRecord().checkpoints().saved());
     lag.restoreState(stored.lag());
     isBacklogStored = !stored.lag().timelines().isEmpty();
@@ -218,6 +220,9 @@ public final class JobMonitor {
   private Document buildDocument() {
     if (trackedRef != null) isBacklogStored = hasBacklog();
     return new Document(
-        job.leader().term(), job.history().captureState(), lag.captureState(isBacklogStored));
+        job.leader().term(),
+        job.getRecord().id(),
+        job.history().captureState(),
+        lag.captureState(isBacklogStored));
   }
 }

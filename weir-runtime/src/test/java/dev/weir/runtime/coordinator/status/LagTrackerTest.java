@@ -47,6 +47,7 @@ class LagTrackerTest {
         JobMonitor.Document stored =
             new JobMonitor.Document(
                 1,
+                "job",
                 new JobHistory.State(List.of(), List.of(), List.of()),
                 tracker.captureState(true));
         leaderSkewMillis += skewMillis;

@@ -1,0 +1,191 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
+import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.RequestTag;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Workers have no disk cache here, so a job that lacks an object cannot be resumed. */
+final class JobDeletionTest {
+  private static final Duration DELAY = Duration.ofMinutes(1);
+
+  private final CountingCluster run = new CountingCluster(0);
+
+  @AfterEach
+  void closeCluster() {
+    run.close();
+  }
+
+  @Test
+  void deletesObjectsAndFreesName() {
+    run.runScript(
+        () -> {
+          String id = getId(JOB_NAME);
+          assertThatThrownBy(() -> deleteJob(JOB_NAME)).hasMessageContaining("has not ended");
+          restartNode("worker0");
+          run.stopJob();
+          assertThat(findStatus(JOB_NAME).orElseThrow().recoveries()).isNotEmpty();
+          RequestTag tag = new RequestTag("delete");
+          run.sendRequest(control -> control.deleteJob(JOB_NAME, tag).thenApply(_ -> true));
+
+          assertThat(listObjects(id)).isEmpty();
+          assertThat(findStatus(JOB_NAME)).isEmpty();
+          assertThatThrownBy(() -> deleteJob(JOB_NAME)).hasMessageContaining("There is no job");
+          SimulatedSink sink = run.addSink("second");
+          run.submitJob(JOB_NAME, Map.of("output", "second"), null);
+          run.waitForRows(sink, KEY_COUNT);
+          assertThat(getId(JOB_NAME)).isNotEqualTo(id);
+          run.stopJob();
+          restartNode("coordinator0");
+          run.sendRequest(control -> control.deleteJob(JOB_NAME, tag).thenApply(_ -> true));
+          assertThat(findStatus(JOB_NAME).orElseThrow().recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void completesDeletionAfterFailover() {
+    run.runScript(
+        () -> {
+          String id = getId(JOB_NAME);
+          run.cancelJob();
+          run.sendRequest(
+              control ->
+                  CompletableFuture.completedFuture(
+                      List.of(control.deleteJob(JOB_NAME, RequestTag.NONE))));
+          assertThat(run.loop.waitUntil(() -> run.readRecord().isDeleted(), DELAY)).isTrue();
+          run.cluster.crashNode("coordinator0", DELAY.toNanos());
+          run.sleepFor(DELAY.dividedBy(2));
+          assertThat(listObjects(id)).isNotEmpty();
+          run.sleepFor(DELAY);
+
+          assertThat(listObjects(id)).isEmpty();
+          assertThat(run.readRecord().isDeleted()).isFalse();
+        });
+  }
+
+  @Test
+  void keepsObjectsThatDescendantReadsThroughDeletedFork() {
+    run.runScript(
+        () -> {
+          String id = getId(JOB_NAME);
+          startFork("child", JOB_NAME);
+          String childId = getId("child");
+          SimulatedSink sink = startFork("grandchild", "child");
+          stopJob("grandchild");
+          deleteJob("child");
+          deleteJob(JOB_NAME);
+          restartNode("coordinator0");
+
+          assertThat(listObjects(id)).isNotEmpty().noneMatch(name -> name.contains("definitions/"));
+          assertThatThrownBy(run::resumeJob).hasMessageContainingAll("is deleted", "child");
+          checkContinuation("grandchild", sink);
+          stopJob("grandchild");
+          deleteJob("grandchild");
+          run.sleepFor(DELAY);
+          assertThat(listObjects(id)).isEmpty();
+          assertThat(listObjects(childId)).isEmpty();
+          assertThat(run.readRecord().isDeleted()).isFalse();
+        });
+  }
+
+  @Test
+  void keepsObjectsOfForkThatOnlyAnotherClusterKnows() {
+    run.runScript(
+        () -> {
+          run.stopJob();
+          SimulatedCluster backup = run.createCopy();
+          SimulatedSink sink = startFork("child", JOB_NAME);
+          stopJob("child");
+          SimulatedCluster current = run.createCopy();
+          run.switchCluster(backup);
+          deleteJob(JOB_NAME);
+
+          run.switchCluster(current);
+          checkContinuation("child", sink);
+        });
+  }
+
+  @Test
+  void refusesDeletionOfJobThatAnotherClusterHasContinued() {
+    run.runScript(
+        () -> {
+          run.stopJob();
+          SimulatedCluster backup = run.createCopy();
+          run.resumeJob();
+          run.sleepFor(Duration.ofSeconds(10));
+          run.switchCluster(backup);
+
+          assertThatThrownBy(() -> deleteJob(JOB_NAME)).hasMessageContaining("is ahead");
+          assertThat(findStatus(JOB_NAME).orElseThrow().state()).isEqualTo(JobState.STOPPED);
+        });
+  }
+
+  /** Stops {@code parentName}, and returns the output of its fork. */
+  private SimulatedSink startFork(String name, String parentName) {
+    SimulatedSink sink = run.addSink(name);
+    run.submitJob(
+        name,
+        Map.of("output", name),
+        new SavepointOrigin(parentName, stopJob(parentName), false, false));
+    run.sleepFor(Duration.ofSeconds(5));
+    return sink;
+  }
+
+  /** Checks that the stopped job {@code name} continues the count of each key. */
+  private void checkContinuation(String name, SimulatedSink sink) {
+    restartNode("worker0");
+    run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMillis(1));
+    run.submitJob(name, Map.of("output", name), null);
+    run.sleepFor(DELAY);
+    assertThat(CountingCluster.readRows(sink, "counts"))
+        .isEqualTo(
+            LongStream.range(KEY_COUNT, 2 * KEY_COUNT)
+                .mapToObj(number -> List.of(number, 2L))
+                .toList());
+  }
+
+  private void restartNode(String name) {
+    run.cluster.crashNode(name, Duration.ofSeconds(1).toNanos());
+    run.sleepFor(DELAY);
+  }
+
+  private long stopJob(String name) {
+    return run.sendRequest(control -> control.stopJob(name));
+  }
+
+  private void deleteJob(String name) {
+    run.sendRequest(control -> control.deleteJob(name, RequestTag.NONE).thenApply(_ -> true));
+  }
+
+  private Optional<JobStatus> findStatus(String name) {
+    return new ClusterClient(run.cluster).findJobStatus(name);
+  }
+
+  private String getId(String name) {
+    return findStatus(name).orElseThrow().id();
+  }
+
+  private List<String> listObjects(String jobId) {
+    return run.cluster.getStoredObjects().listObjects(JobRecord.getPrefix(jobId)).stream()
+        .map(ObjectInfo::name)
+        .toList();
+  }
+}
