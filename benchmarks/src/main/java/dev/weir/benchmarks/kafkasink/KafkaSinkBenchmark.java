@@ -12,6 +12,7 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.benchmarks.meter.ProcessThrottle;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.KafkaSink;
@@ -60,6 +61,7 @@ public final class KafkaSinkBenchmark {
           "writer", "direct",
           "brokers", "3",
           "delay-millis", "0",
+          "pause-millis", "0",
           "shards", "32",
           "rows", "200000",
           "chunk-bytes", "65000",
@@ -139,7 +141,12 @@ public final class KafkaSinkBenchmark {
             Duration.ofMillis(getCount(options, "delay-millis")))) {
       KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(options, brokers);
       benchmark.sink.prepareStreams(List.of(STREAM), 1);
-      benchmark.measureCommits();
+      try (ProcessThrottle throttle = new ProcessThrottle()) {
+        throttle.addProcess(
+            brokers.listBrokers().getLast().getPid(),
+            Duration.ofMillis(getCount(options, "pause-millis")));
+        benchmark.measureCommits();
+      }
       benchmark.measureRecoveries();
       benchmark.measureSilentBrokers();
       benchmark.checkRowCount();

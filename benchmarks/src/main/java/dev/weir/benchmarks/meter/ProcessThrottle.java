@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Pauses processes for a third of the time, as a host does that withholds their CPU time. */
-final class ProcessThrottle implements AutoCloseable {
+public final class ProcessThrottle implements AutoCloseable {
   /** Its built-in {@code kill} sends a signal without starting a process. */
   private final Process shell = new ProcessBuilder("sh").start();
 
   private final Writer commands = shell.outputWriter();
   private final List<Thread> threads = new ArrayList<>();
 
-  ProcessThrottle() throws IOException {}
+  public ProcessThrottle() throws IOException {}
 
   /** Pauses {@code pid} for {@code pause} at a time, at random intervals. */
-  void addProcess(long pid, Duration pause) {
+  public void addProcess(long pid, Duration pause) {
     if (pause.isZero()) return;
     SplittableRandom random = new SplittableRandom(threads.size());
     threads.add(Thread.ofPlatform().daemon().start(() -> repeatPauses(pid, pause, random)));

@@ -2,6 +2,7 @@ package dev.weir.api.sink;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Writes chunks within one transaction. */
@@ -31,6 +32,14 @@ public interface ShardWriter extends AutoCloseable {
    */
   default OptionalLong countDeliveredBytes() {
     return OptionalLong.empty();
+  }
+
+  /**
+   * Returns the server, such as "broker host:9092", for which the latest write has waited for most
+   * of its time, if there is one. The job's status names it.
+   */
+  default Optional<String> findSlowServer() {
+    return Optional.empty();
   }
 
   /** Returns how many threads may write at once, to different shards. */

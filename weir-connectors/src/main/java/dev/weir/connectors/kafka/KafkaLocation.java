@@ -74,7 +74,7 @@ public record KafkaLocation(
     return PREFIX + getBootstrapServers() + "/" + name;
   }
 
-  static String formatAddress(String host, int port) {
+  public static String formatAddress(String host, int port) {
     return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
   }
 

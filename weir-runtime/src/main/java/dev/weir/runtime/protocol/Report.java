@@ -166,8 +166,13 @@ public sealed interface Report {
   record PublicationBegun(AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle)
       implements PublicationReport {}
 
-  /** The sink has accepted all shards of a {@link Command.WriteShards}. */
-  record ShardsWritten(AttemptId attempt, long tryNumber) implements PublicationReport {}
+  /**
+   * The sink has accepted all shards of a {@link Command.WriteShards}.
+   *
+   * @param slowServer the server for which the write has mostly waited, or null
+   */
+  record ShardsWritten(AttemptId attempt, long tryNumber, @Nullable String slowServer)
+      implements PublicationReport {}
 
   /** The sink has the checkpoint, from this try or an earlier one. */
   record Published(AttemptId attempt, long tryNumber) implements PublicationReport {}

@@ -173,16 +173,30 @@ public final class SinkPublisher implements SessionContext {
               .copyShards(
                   failure -> {
                     deliveryTimer.compareAndSet(timer, null);
+                    String slowServer = findSlowServer(writer);
                     if (sharedHandle != null)
                       loop.execute(() -> releaseWriter(writer, failure == null));
                     if (failure == null) {
                       reporter.accept(
-                          new Report.ShardsWritten(deployment.attempt(), command.tryNumber()));
+                          new Report.ShardsWritten(
+                              deployment.attempt(), command.tryNumber(), slowServer));
                     } else {
                       reportFailure(command.tryNumber(), failure);
                     }
                   });
         });
+  }
+
+  private @Nullable String findSlowServer(ShardWriter writer) {
+    try {
+      return writer.findSlowServer().orElse(null);
+    } catch (Throwable failure) { // The leader waits for the report of the write.
+      LOG.debug(
+          "Cannot find the slow server of job {}",
+          deployment.jobName(),
+          Failure.ensurePrintable(failure));
+      return null;
+    }
   }
 
   public void commitPublication(Command.CommitPublication command) {

@@ -74,8 +74,13 @@ final class CopyingCluster {
   boolean hasEventTime;
 
   CopyingCluster(int workerCount) {
+    this(workerCount, 64 << 20);
+  }
+
+  CopyingCluster(int workerCount, long stagedOutputLimitBytes) {
     cluster =
-        new SimulatedCluster(loop, new ClusterSettings(2, workerCount, 1, 16 << 20, 0, 64 << 20));
+        new SimulatedCluster(
+            loop, new ClusterSettings(2, workerCount, 1, 16 << 20, 0, stagedOutputLimitBytes));
     client = new ClusterClient(cluster);
     input = cluster.addSource(false);
     output = cluster.addSink(new SimulatedSink.Settings(1, false, 1));

@@ -291,6 +291,11 @@ final class KafkaSinkSession implements SinkSession {
     }
 
     @Override
+    public Optional<String> findSlowServer() {
+      return writer.findSlowServer();
+    }
+
+    @Override
     public int getMaxGroupBytes() {
       return writer.getMaxGroupBytes();
     }

@@ -66,6 +66,7 @@ class SlowLinkOutputTest extends TransactionLogFixture {
     try (SinkSession session = output.openSession(1)) {
       var transaction = output.writeRows(session, 1, List.of(row));
       deliveredBytes = transaction.countDeliveredBytes().orElseThrow();
+      assertThat(transaction.findSlowServer()).contains("broker " + proxy.getAddress());
       transaction.commitTransaction();
     }
     long batchBytes = readFirstBatchSize("transmitted");

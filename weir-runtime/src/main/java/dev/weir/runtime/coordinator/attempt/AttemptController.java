@@ -60,6 +60,7 @@ public final class AttemptController {
   private final PublicationController publication;
   private final RecoveryTrace trace;
   private final InputCheck inputCheck;
+  private final TriggerDelay triggerDelay = new TriggerDelay();
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
   private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
@@ -71,6 +72,7 @@ public final class AttemptController {
   private boolean isManifestDue;
   private boolean hasEndedTableLoad;
   private long nextCheckpoint;
+  private int lastAcknowledgerIndex;
   private int pendingTickCount;
   private List<Long> checkpointProgress = List.of();
 
@@ -189,6 +191,7 @@ public final class AttemptController {
             && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos())) {
           trace.recordAcknowledged(acknowledgement.checkpoint(), worker.getName());
           isManifestDue = true;
+          lastAcknowledgerIndex = workerIndex;
         }
       }
       case Report.Failed failed
@@ -280,13 +283,20 @@ public final class AttemptController {
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
     inputCheck.requestPeriodicCheck();
     endTableLoadIfDue();
-    if (!isRunning()
-        || pending != null
-        || record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
-        || !schedule.isDue(
-            nextCheckpoint, job.leader().getNanos(), savedManifest.hasPendingKeys())) {
+    long nowNanos = job.leader().getNanos();
+    if (!isRunning() || !schedule.isDue(nextCheckpoint, nowNanos, savedManifest.hasPendingKeys()))
       return;
+    if (pending != null) {
+      triggerDelay.recordWait(TriggerDelay.Cause.SAVE, nowNanos);
+    } else if (record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT) {
+      triggerDelay.recordWait(TriggerDelay.Cause.PUBLICATION, nowNanos);
+    } else {
+      triggerCheckpoint(record, savedManifest);
     }
+  }
+
+  private void triggerCheckpoint(JobRecord record, CheckpointManifest saved) {
+    triggerDelay.recordTrigger(job.leader().getNanos());
     pending =
         new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
     pendingTickCount = 0;
@@ -298,7 +308,7 @@ public final class AttemptController {
             nextCheckpoint++,
             record.checkpoints().getPublishedNumber(),
             isLast,
-            !savedManifest.hasPendingKeys()));
+            !saved.hasPendingKeys()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }
@@ -465,6 +475,30 @@ public final class AttemptController {
                 "Checkpoint %d waits for worker %s."
                     .formatted(nextCheckpoint - 1, workers.get(index).getName()))
         .findFirst();
+  }
+
+  /**
+   * Names what limits the frequency of checkpoints, if the latest one was triggered at least {@code
+   * minDelay} after it was due.
+   */
+  public Optional<String> findCheckpointLimit(Duration minDelay) {
+    return triggerDelay
+        .findCause(minDelay)
+        .map(
+            cause ->
+                switch (cause) {
+                  case SAVE ->
+                      "Each checkpoint waits until the previous one is saved. Worker %s acknowledged last."
+                          .formatted(workers.get(lastAcknowledgerIndex).getName());
+                  case PUBLICATION ->
+                      "Checkpoints wait for the sink."
+                          + publication.findLongestStep().map(" "::concat).orElse("");
+                });
+  }
+
+  /** Returns a sentence on the step that the current publication waits for. */
+  public Optional<String> findPublicationStep() {
+    return publication.findCurrentStep();
   }
 
   /**

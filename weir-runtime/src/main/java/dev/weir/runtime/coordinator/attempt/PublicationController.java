@@ -77,6 +77,8 @@ final class PublicationController {
   private byte @Nullable [] sharedHandle;
   private @Nullable CheckpointManifest manifest;
   private @Nullable String outage;
+  private @Nullable String slowServer;
+  private @Nullable String longestStep;
 
   PublicationController(
       JobContext job,
@@ -99,6 +101,37 @@ final class PublicationController {
 
   Optional<String> findOutage() {
     return Optional.ofNullable(outage);
+  }
+
+  /** Returns a sentence on the longest step of the latest publication. */
+  Optional<String> findLongestStep() {
+    return Optional.ofNullable(longestStep);
+  }
+
+  /** Returns a sentence on the step that the current publication waits for. */
+  Optional<String> findCurrentStep() {
+    return switch (phase) {
+      case IDLE, WAITING, BEGUN -> Optional.empty();
+      case BEGINNING ->
+          Optional.of("Worker %s begins its transaction.".formatted(getWorkerName(0)));
+      case WRITING ->
+          Optional.of(
+              busyWriters.cardinality() == 1
+                  ? "Only worker %s has rows left."
+                      .formatted(getWorkerName(busyWriters.nextSetBit(0)))
+                  : "Several workers have rows left.");
+      case COMMITTING -> Optional.of("Worker %s commits it.".formatted(getWorkerName(0)));
+    };
+  }
+
+  private String getWorkerName(int workerIndex) {
+    return workers.get(workerIndex).getName();
+  }
+
+  private String describeLastWriter() {
+    return "worker "
+        + getWorkerName(lastWriterIndex)
+        + (slowServer == null ? "" : ", which mostly waited for " + slowServer);
   }
 
   /**
@@ -164,7 +197,8 @@ final class PublicationController {
         phase = Phase.BEGUN;
         publishNext();
       }
-      case Report.ShardsWritten _ -> {
+      case Report.ShardsWritten written -> {
+        slowServer = written.slowServer();
         lastWriterIndex = workerIndex;
         busyWriters.clear(workerIndex);
         commitIfWritten();
@@ -196,6 +230,7 @@ final class PublicationController {
     phase = Phase.WRITING;
     writeNanos = job.leader().getNanos();
     lastWriterIndex = 0;
+    slowServer = null;
     busyWriters.clear();
     partsByWorker.forEach(
         (workerIndex, parts) -> {
@@ -218,22 +253,25 @@ final class PublicationController {
     workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
   }
 
-  private void logSlowPublication() {
-    if (phase != Phase.COMMITTING
-        || job.leader().getMillisSince(beginNanos) < SLOW_PUBLICATION_TIME.toMillis()) return;
+  private void recordStepDurations() {
+    longestStep =
+        commitNanos - writeNanos >= job.leader().getNanos() - commitNanos
+            ? "The last writer was %s.".formatted(describeLastWriter())
+            : "The commit, on worker %s, took longer than the writes.".formatted(getWorkerName(0));
+    if (job.leader().getMillisSince(beginNanos) < SLOW_PUBLICATION_TIME.toMillis()) return;
     LOG.info(
         "Job {}: checkpoint {} took {} ms to begin and be saved, {} ms to write, last on {}, and {} ms to commit on {}",
         job.getRecord().name(),
         Objects.requireNonNull(manifest).checkpoint(),
         (writeNanos - beginNanos) / 1_000_000,
         (commitNanos - writeNanos) / 1_000_000,
-        workers.get(lastWriterIndex).getName(),
+        describeLastWriter(),
         job.leader().getMillisSince(commitNanos),
         workers.getFirst().getName());
   }
 
   private void recordPublished() {
-    logSlowPublication();
+    if (phase == Phase.COMMITTING) recordStepDurations();
     job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
     phase = Phase.WAITING;
     hasPublished = true;

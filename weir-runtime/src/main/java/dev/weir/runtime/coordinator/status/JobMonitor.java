@@ -40,6 +40,9 @@ public final class JobMonitor {
   /** A smaller backlog is within the error of the samples. */
   private static final long MIN_BACKLOG_MILLIS = 1000;
 
+  /** A trigger that is delayed for less adds too little lag to be reported. */
+  private static final Duration MIN_TRIGGER_DELAY = Duration.ofMillis(500);
+
   /** {@code jobId} is null in version 1, before which no name could be used again. */
   record Document(long term, @Nullable String jobId, JobHistory.State history, LagTracker.State lag)
       implements HistoryStore.Document {}
@@ -49,6 +52,7 @@ public final class JobMonitor {
   private final LagTracker lag;
   private final List<LagStatus> lags = new ArrayList<>();
   private SteadyMessage bottleneck = new SteadyMessage();
+  private SteadyMessage checkpointLimit = new SteadyMessage();
   private @Nullable CheckpointRef initialRef;
   private @Nullable CheckpointRef trackedRef;
   private @Nullable CheckpointLog previousLog;
@@ -86,9 +90,11 @@ public final class JobMonitor {
     if (attempt != null && attempt.isRunning()) {
       runningTickCount++;
       bottleneck.recordSample(JobStatusBuilder.findBottleneck(attempt));
+      checkpointLimit.recordSample(attempt.findCheckpointLimit(MIN_TRIGGER_DELAY));
     } else {
       runningTickCount = 0;
       bottleneck = new SteadyMessage();
+      checkpointLimit = new SteadyMessage();
     }
     if (store.isLoaded() && runningTickCount == 0) alignClock();
     if (store.isLoaded() && !trackPublication() && attempt != null) recordSamples();
@@ -122,9 +128,14 @@ public final class JobMonitor {
         >= MIN_BACKLOG_MILLIS;
   }
 
-  /** Returns the task or channel that has limited the rate for some seconds. */
+  /** Returns the task, sink or channel that has limited the rate for some seconds. */
   public Optional<String> findBottleneck() {
     return bottleneck.findMessage();
+  }
+
+  /** Returns what limits the rate, or else what has delayed the checkpoints for some seconds. */
+  Optional<String> findLimit() {
+    return bottleneck.findMessage().or(checkpointLimit::findMessage);
   }
 
   /** Returns for how long a write of the job's record has been in progress. */

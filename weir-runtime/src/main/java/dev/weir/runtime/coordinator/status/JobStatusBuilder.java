@@ -14,6 +14,7 @@ import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.AttemptMetrics;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -122,7 +123,7 @@ public record JobStatusBuilder(
     return current
         .findOutage()
         .or(this::findSlowMetadataStore)
-        .or(this::findSlowSink)
+        .or(() -> findSlowSink(current))
         .or(() -> current.findSlowCheckpoint(SLOW_PHASE_MILLIS))
         .or(
             () ->
@@ -158,7 +159,7 @@ public record JobStatusBuilder(
   }
 
   private String describeHealthyJob() {
-    return monitor.findBottleneck().orElse("Nothing holds the job up.");
+    return monitor.findLimit().orElse("Nothing holds the job up.");
   }
 
   private Optional<String> findSlowMetadataStore() {
@@ -167,14 +168,15 @@ public record JobStatusBuilder(
         : Optional.empty();
   }
 
-  private Optional<String> findSlowSink() {
+  private Optional<String> findSlowSink(AttemptController current) {
     return job.getRecord().checkpoints().unpublished().stream()
         .findFirst()
         .filter(oldest -> job.history().getMillisSinceSave(oldest.checkpoint()) > SLOW_PHASE_MILLIS)
         .map(
             oldest ->
-                "The sink is still writing checkpoint %d, which slows intake."
-                    .formatted(oldest.checkpoint()));
+                "The sink is still writing checkpoint %d.".formatted(oldest.checkpoint())
+                    + current.findPublicationStep().map(" "::concat).orElse("")
+                    + monitor.findBottleneck().map(" "::concat).orElse(""));
   }
 
   /** A job that keeps up lags by at most about two intervals. */
@@ -189,7 +191,7 @@ public record JobStatusBuilder(
     else cause = "Output lags, because no recent checkpoint is published.";
     return Optional.of(
         cause
-            + monitor.findBottleneck().map(" "::concat).orElse("")
+            + monitor.findLimit().map(" "::concat).orElse("")
             + transaction.map(" "::concat).orElse(""));
   }
 
@@ -209,7 +211,7 @@ public record JobStatusBuilder(
 
   /**
    * Returns what limits the rate at this moment. The last saturated stage is the cause; stages
-   * before it are only back-pressured by it.
+   * before it are only back-pressured by it. Tasks that wait for a trigger return no credit either.
    */
   static Optional<String> findBottleneck(AttemptController current) {
     return mergeStages(current).reversed().stream()
@@ -225,6 +227,17 @@ public record JobStatusBuilder(
                             .getWorkers()
                             .get(current.getPlacement().taskOwners().get(stage.busiestTask()))
                             .getName()))
+        .or(
+            () ->
+                current
+                    .findCheckpointLimit(Duration.ZERO)
+                    .filter(
+                        _ ->
+                            current.listMetrics().stream()
+                                .anyMatch(AttemptMetrics::awaitsCheckpoint))
+                    .map(
+                        "The next checkpoint limits the rate, because a worker's buffers are filling up. "
+                            ::concat))
         .or(
             () ->
                 current.listMetrics().stream()

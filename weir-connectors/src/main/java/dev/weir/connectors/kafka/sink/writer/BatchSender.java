@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -29,6 +30,7 @@ public final class BatchSender implements AutoCloseable {
   private final Set<RetryingClient> activeClients = new HashSet<>();
   private final Set<RetryingClient> createdClients = ConcurrentHashMap.newKeySet();
   private boolean isClosed;
+  private volatile Optional<String> slowServer = Optional.empty();
 
   public BatchSender(SinkSettings settings, BatchSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
@@ -53,14 +55,22 @@ public final class BatchSender implements AutoCloseable {
         .sum();
   }
 
+  /** Describes the call of {@link #writeChunks} that has ended last. */
+  Optional<String> findSlowServer() {
+    return slowServer;
+  }
+
   /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
   Map<Shard, Long> writeChunks(
       TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
-      return new ProducePipeline(
-              client, transaction, chunksByShard, settings.compression(), sizeLimit)
-          .writeChunks();
+      ProducePipeline pipeline =
+          new ProducePipeline(
+              client, transaction, chunksByShard, settings.compression(), sizeLimit);
+      Map<Shard, Long> firstOffsets = pipeline.writeChunks();
+      slowServer = pipeline.findSlowBroker();
+      return firstOffsets;
     } catch (JobHaltedException halt) {
       OutputTopics.checkLimitsUnchanged(settings, transaction.topicsByStream().values());
       throw halt;

@@ -46,6 +46,11 @@ public final class DirectWriter implements TransactionalWriter {
   }
 
   @Override
+  public Optional<String> findSlowServer() {
+    return sender.findSlowServer();
+  }
+
+  @Override
   public int getMaxGroupBytes() {
     return sender.getMaxGroupBytes(getHandle());
   }

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.writer;
 
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.PendingResponse;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -51,10 +53,15 @@ final class ProducePipeline {
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<SentRequest> requests = new ArrayDeque<>();
+  private final long startNanos = System.nanoTime();
+  private final Map<Node, Long> waitNanosByBroker = new HashMap<>();
   private boolean isRetry;
 
   private record SentRequest(
-      PendingResponse<ProduceResponse> pending, int largestBatchBytes, long startNanos) {}
+      Node broker,
+      PendingResponse<ProduceResponse> pending,
+      int largestBatchBytes,
+      long startNanos) {}
 
   /** The batches of one partition. */
   private final class PartitionQueue {
@@ -138,6 +145,16 @@ final class ProducePipeline {
     return firstOffsets;
   }
 
+  /** Returns the broker for which this pipeline has waited for most of its time. */
+  Optional<String> findSlowBroker() {
+    long elapsedNanos = System.nanoTime() - startNanos;
+    return waitNanosByBroker.entrySet().stream()
+        .filter(wait -> wait.getValue() > elapsedNanos / 2)
+        .findFirst()
+        .map(Map.Entry::getKey)
+        .map(broker -> "broker " + KafkaLocation.formatAddress(broker.host(), broker.port()));
+  }
+
   /** Sends the unsent batches, and waits for the oldest request. */
   private ProduceResponse awaitOldestRequest() throws IOException {
     try {
@@ -170,11 +187,13 @@ final class ProducePipeline {
 
   private ProduceResponse awaitResponse(SentRequest request) throws IOException {
     boolean hasResponse = false;
+    long waitStartNanos = System.nanoTime();
     try {
       ProduceResponse response = client.awaitResponse(request.pending());
       hasResponse = true;
       return response;
     } finally {
+      waitNanosByBroker.merge(request.broker(), System.nanoTime() - waitStartNanos, Long::sum);
       sizeLimit.recordRequest(
           request.largestBatchBytes(),
           Duration.ofNanos(System.nanoTime() - request.startNanos()),
@@ -223,7 +242,7 @@ final class ProducePipeline {
                 ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
                 ProduceResponse.class,
                 RetryingClient.REQUEST_TIMEOUT);
-    requests.add(new SentRequest(pending, largestBatchBytes, System.nanoTime()));
+    requests.add(new SentRequest(leader, pending, largestBatchBytes, System.nanoTime()));
   }
 
   private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {

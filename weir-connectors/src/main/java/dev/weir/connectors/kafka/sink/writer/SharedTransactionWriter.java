@@ -5,6 +5,7 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Writes a worker's shards to the transactions that the primary worker begins. */
@@ -36,6 +37,11 @@ public final class SharedTransactionWriter implements ShardWriter {
   @Override
   public OptionalLong countDeliveredBytes() {
     return OptionalLong.of(sender.countDeliveredBytes());
+  }
+
+  @Override
+  public Optional<String> findSlowServer() {
+    return sender.findSlowServer();
   }
 
   @Override

@@ -34,6 +34,11 @@ public interface TransactionalWriter extends AutoCloseable {
     return OptionalLong.empty();
   }
 
+  /** Implements {@link ShardWriter#findSlowServer}. */
+  default Optional<String> findSlowServer() {
+    return Optional.empty();
+  }
+
   int getMaxConcurrency();
 
   /**

@@ -1,0 +1,95 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.CopyingCluster.interceptMethod;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.api.sink.SinkTransaction;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** The pace of checkpoints, and the status, while a publication takes longer than the interval. */
+final class SlowSinkTest {
+  private static final String SLOW_SERVER = "broker slow.example:9092";
+  private static final Duration WRITE_TIME = Duration.ofSeconds(2);
+  private static final Duration INPUT_TIME = Duration.ofSeconds(60);
+
+  @Test
+  void namesLastWriterAndItsServer() {
+    CopyingCluster run = new CopyingCluster(2);
+    delayTransactions(run, "writeShards", WRITE_TIME);
+    runJob(
+        run,
+        600,
+        () ->
+            assertThat(run.getStatus().message())
+                .contains("Checkpoints wait for the sink", "last writer was worker", SLOW_SERVER));
+  }
+
+  @Test
+  void namesSlowCommit() {
+    CopyingCluster run = new CopyingCluster(2);
+    delayTransactions(run, "commitTransaction", WRITE_TIME);
+    runJob(
+        run,
+        600,
+        () ->
+            assertThat(run.getStatus().message())
+                .contains("Checkpoints wait for the sink", "The commit, on worker")
+                .doesNotContain(SLOW_SERVER));
+  }
+
+  /** The tasks stop at the limit of staged output, so their senders run out of credit. */
+  @Test
+  void blamesSinkInsteadOfChannelWhileOutputBuffersAreFull() {
+    CopyingCluster run = new CopyingCluster(2, 16 << 10);
+    delayTransactions(run, "writeShards", WRITE_TIME);
+    runJob(
+        run,
+        300_000,
+        () ->
+            assertThat(run.getStatus().message())
+                .contains("limits the rate", "Checkpoints wait for the sink")
+                .doesNotContain("credit"));
+  }
+
+  /** Runs {@code script} in the middle of the input. */
+  private static void runJob(CopyingCluster run, int recordCount, Runnable script) {
+    run.runScript(
+        () -> {
+          run.input.addPartition(
+              CountingCluster.listEntries(0, recordCount), INPUT_TIME.toNanos(), 600);
+          run.submitJob(2);
+          run.sleepFor(INPUT_TIME.dividedBy(2));
+          script.run();
+        });
+  }
+
+  private static void delayTransactions(CopyingCluster run, String methodName, Duration delay) {
+    run.sink =
+        interceptMethod(
+            Sink.class,
+            run.sink,
+            "openSession",
+            (_, openSession) ->
+                interceptMethod(
+                    SinkSession.class,
+                    (SinkSession) openSession.call(),
+                    "beginTransaction",
+                    (_, begin) ->
+                        interceptMethod(
+                            SinkTransaction.class,
+                            interceptMethod(
+                                SinkTransaction.class,
+                                (SinkTransaction) begin.call(),
+                                "findSlowServer",
+                                (_, _) -> Optional.of(SLOW_SERVER)),
+                            methodName,
+                            (_, original) -> {
+                              run.sleepFor(delay);
+                              return original.call();
+                            })));
+  }
+}
