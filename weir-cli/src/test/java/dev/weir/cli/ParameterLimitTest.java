@@ -84,7 +84,7 @@ class ParameterLimitTest extends ProcessTest {
       weir.runCommand(
           "submit meter --input generate://?meters=100&rounds=10 --output output --parallelism 1 --checkpoint-interval 500ms"
               + client);
-      cluster.startWorker("small", 128);
+      Weir.Command smallWorker = cluster.startWorker("small", 128);
       writeLimits(200_000);
       String upgrade = "upgrade meter --feeder-limits limits.csv" + client;
 
@@ -96,6 +96,15 @@ class ParameterLimitTest extends ProcessTest {
       assertRunsOnLargeWorker(client);
       // A new leader deploys tasks before it knows of a failed load.
       cluster.restartCoordinator();
+      assertRunsOnLargeWorker(client);
+
+      // A worker that is absent during an upgrade cannot refuse it.
+      smallWorker.process().destroyForcibly().onExit().join();
+      writeLimits(205_000);
+      weir.runCommand(upgrade);
+      cluster.startWorker("small", 128);
+      weir.runCommand("rescale meter --parallelism 4" + client);
+      weir.runCommand("rescale meter --parallelism 8" + client);
       assertRunsOnLargeWorker(client);
 
       // A worker that cannot hold the reservation does not refuse an upgrade.
