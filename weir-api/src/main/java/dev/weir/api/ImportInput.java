@@ -1,7 +1,5 @@
 package dev.weir.api;
 
-import dev.weir.api.codec.Codec;
-import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.InputFormat;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -16,21 +14,21 @@ import java.util.function.ToLongFunction;
  * the row's location.
  *
  * @param flagName the flag that names the files; it may be omitted
+ * @param rowType has the fields of {@link InputFormat#forRecord}
  * @param functionName the keyed function whose state the rows become
  * @param keySelector returns a key of that function
  * @param timeSelector see {@link #withTime}
  * @param importerFactory is called once for each range of keys, and one thread calls its result
  */
-public record ImportInput<T>(
+public record ImportInput<T extends Record>(
     String flagName,
-    InputFormat<T> format,
-    Codec<T> rowCodec,
+    Class<T> rowType,
     String functionName,
     Function<? super T, ?> keySelector,
     ToLongFunction<? super T> timeSelector,
     Function<ImportContext, Consumer<T>> importerFactory) {
 
-  /** Returns an input in the format of {@link InputFormat#forRecord}, with the earliest time. */
+  /** Returns an input whose rows all have the earliest time. */
   public static <T extends Record> ImportInput<T> forRecord(
       String flagName,
       Class<T> rowType,
@@ -38,13 +36,7 @@ public record ImportInput<T>(
       Function<? super T, ?> keySelector,
       Function<ImportContext, Consumer<T>> importerFactory) {
     return new ImportInput<>(
-        flagName,
-        InputFormat.forRecord(rowType),
-        Codecs.forCompactRecord(rowType),
-        functionName,
-        keySelector,
-        _ -> Long.MIN_VALUE,
-        importerFactory);
+        flagName, rowType, functionName, keySelector, _ -> Long.MIN_VALUE, importerFactory);
   }
 
   /**
@@ -53,6 +45,6 @@ public record ImportInput<T>(
    */
   public ImportInput<T> withTime(ToLongFunction<? super T> newTimeSelector) {
     return new ImportInput<>(
-        flagName, format, rowCodec, functionName, keySelector, newTimeSelector, importerFactory);
+        flagName, rowType, functionName, keySelector, newTimeSelector, importerFactory);
   }
 }

@@ -4,14 +4,18 @@ import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.storage.ObjectStore;
-import dev.weir.state.store.EntryCounter;
+import dev.weir.state.store.EntryScanner;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Reads stored snapshots without opening a store. */
 public final class Snapshots {
@@ -39,32 +43,49 @@ public final class Snapshots {
     if (handle.rootObject() == null) return List.of();
     SnapshotRoot root = SnapshotRoot.loadRoot(objects, handle);
     RunSet runSet = new RunSet(0, root.runs());
-    EntryCounter counter = new EntryCounter(TableReader.createUncachedReader(objects));
-    counter.countKeyTree(
-        runSet.getRuns(Run.KEY_TREE),
-        root.states().stream()
-            .filter(state -> state.kind() == StateDescriptor.Kind.MAP)
-            .map(StateDescriptor::getId)
-            .toList());
-    long keyTreeBytes =
-        root.states().stream().mapToLong(state -> counter.getEntryBytes(state.getId())).sum();
+    Map<String, Long> entryCounts = new HashMap<>();
+    Map<String, Long> valueBytes = new HashMap<>();
+    new EntryScanner(
+            TableReader.createUncachedReader(objects),
+            root,
+            entry -> {
+              String name = Objects.requireNonNullElse(entry.stateName(), StateSummary.TIMERS_NAME);
+              entryCounts.merge(name, 1L, Long::sum);
+              if (entry.time() == null)
+                valueBytes.merge(
+                    name, countBytes(entry.mapKey()) + countBytes(entry.value()), Long::sum);
+            })
+        .scanEntries();
+    double keyTreeBytes =
+        Math.max(1, valueBytes.values().stream().mapToLong(Long::longValue).sum());
+
     List<StateSummary> summaries = new ArrayList<>();
     for (StateDescriptor state : root.states()) {
-      int id = state.getId();
       boolean isTimeMap = state.kind() == StateDescriptor.Kind.TIME_MAP;
-      List<Run> runs = runSet.getRuns(isTimeMap ? id : Run.KEY_TREE);
-      if (isTimeMap) counter.countTimeTree(id, runs, state.expiredTime());
+      List<Run> runs = runSet.getRuns(isTimeMap ? state.getId() : Run.KEY_TREE);
       double share =
-          isTimeMap ? 1 : counter.getEntryBytes(id) / Math.max(1.0, (double) keyTreeBytes);
-      summaries.add(summarizeState(state.name(), runs, share, counter.getEntryCount(id)));
+          isTimeMap ? 1 : (double) valueBytes.getOrDefault(state.name(), 0L) / keyTreeBytes;
+      summaries.add(
+          summarizeState(state.name(), runs, share, entryCounts.getOrDefault(state.name(), 0L)));
     }
     List<Run> timerRuns = runSet.getRuns(Run.TIMER_TREE);
     if (!timerRuns.isEmpty()) {
-      counter.countTimeTree(Run.TIMER_TREE, timerRuns, StateDescriptor.NOT_EXPIRED);
-      long timerCount = counter.getEntryCount(Run.TIMER_TREE);
+      long timerCount = entryCounts.getOrDefault(StateSummary.TIMERS_NAME, 0L);
       summaries.add(summarizeState(StateSummary.TIMERS_NAME, timerRuns, 1, timerCount));
     }
     return summaries;
+  }
+
+  /** Passes all current entries of a snapshot, and checks every checksum on the way. */
+  public static void scanEntries(
+      ObjectStore objects, StateHandle handle, StateEntry.Consumer consumer) throws IOException {
+    if (handle.rootObject() == null) return;
+    SnapshotRoot root = SnapshotRoot.loadRoot(objects, handle);
+    new EntryScanner(TableReader.createUncachedReader(objects), root, consumer).scanEntries();
+  }
+
+  private static long countBytes(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   private static StateSummary summarizeState(

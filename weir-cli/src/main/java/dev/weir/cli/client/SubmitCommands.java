@@ -120,7 +120,7 @@ public final class SubmitCommands {
 
     @Option(
         names = "--replace-input",
-        description = "With --from-savepoint: read the input from its start.")
+        description = "With --from-savepoint or --from-import: read the input from its start.")
     private boolean isInputReplaced;
 
     // Off by default, because the two outputs may then lack or repeat rows. Turn it on if the old
@@ -154,8 +154,8 @@ public final class SubmitCommands {
 
     private @Nullable SavepointOrigin parseOrigin() {
       if (savepoint == null) {
-        if (!isInputReplaced && !isOldOutputIgnored)
-          return importName == null ? null : SavepointOrigin.forImport(importName);
+        if (importName != null) return SavepointOrigin.forImport(importName, isInputReplaced);
+        if (!isInputReplaced && !isOldOutputIgnored) return null;
         throw new ConfigurationException(
             (isInputReplaced ? "--replace-input" : "--ignore-old-output")
                 + " needs --from-savepoint");

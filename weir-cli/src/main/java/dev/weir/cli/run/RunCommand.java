@@ -74,7 +74,10 @@ public final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (httpPort != null) Ranges.checkPort("--http-port", httpPort);
-    SavepointOrigin origin = importName == null ? null : SavepointOrigin.forImport(importName);
+    SavepointOrigin origin =
+        importName == null
+            ? null
+            : SavepointOrigin.forImport(importName, /* isInputReplaced= */ false);
     Optional<JobJar> jar = options.readJar();
     JobDefinition definition = options.captureDefinition(jobType, jar);
     JobSettings defaults = JobOptions.createDefaultSettings(resources.getCoreCount());

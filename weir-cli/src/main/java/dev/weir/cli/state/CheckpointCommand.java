@@ -1,5 +1,9 @@
 package dev.weir.cli.state;
 
+import dev.weir.api.JobArguments;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
 import dev.weir.cli.client.ClusterOptions;
 import dev.weir.cli.client.OutputOptions;
 import dev.weir.cli.client.Result;
@@ -8,21 +12,27 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.job.JarJobLoader;
+import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.cli.run.RunStores;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier.IoCall;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +40,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A command that reads a job's latest saved checkpoint. No state passes through a coordinator. */
+/**
+ * A command that reads a job's checkpoint, by default the latest saved one. No state passes through
+ * a coordinator.
+ */
 abstract class CheckpointCommand implements Callable<Integer> {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
@@ -58,10 +71,60 @@ abstract class CheckpointCommand implements Callable<Integer> {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final OutputOptions output = new OutputOptions();
 
+  @FunctionalInterface
+  interface LocationReader {
+    Result readLocation(CheckpointLocation location) throws IOException;
+  }
+
+  @FunctionalInterface
+  interface GraphFunction<T> {
+    T applyToGraph(JobGraph graph) throws IOException;
+  }
+
   abstract Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException;
+
+  void checkOptions() throws IOException {}
+
+  String selectManifest(CheckpointLocation location) {
+    return location.manifestObject();
+  }
+
+  Result readFromLeader(ApiClient client, String name, LocationReader reader)
+      throws IOException, InterruptedException {
+    return readLatest(
+        () -> client.locateLatestCheckpoint(name),
+        latest -> () -> reader.readLocation(latest.location()));
+  }
+
+  /** Builds the job's graph, and calls {@code function} with the job's class loader. */
+  static <T> T applyToGraph(SavedCheckpoint checkpoint, GraphFunction<T> function)
+      throws IOException {
+    try (TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-state")) {
+      JarJobLoader loader =
+          new JarJobLoader(
+              jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path());
+      JobDefinition definition = checkpoint.definition();
+      JobArguments arguments =
+          definition
+              .createArguments()
+              .withSavedParameters(checkpoint.manifest().shape().parameters().keySet());
+      JobGraph graph = loader.loadPipeline(definition, arguments).buildGraph();
+      return JobScheduler.callWithClassLoader(
+          loader.getContextClassLoader(definition), () -> function.applyToGraph(graph));
+    }
+  }
+
+  static Map<String, KeyedNode<?, ?, ?>> listFunctions(JobGraph graph) {
+    Map<String, KeyedNode<?, ?, ?>> nodesByName = new LinkedHashMap<>();
+    for (Node node : graph.nodes()) {
+      if (node instanceof KeyedNode<?, ?, ?> keyed) nodesByName.put(keyed.name(), keyed);
+    }
+    return nodesByName;
+  }
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    checkOptions();
     output.printResult(runDirectory == null ? readFromCluster() : readFromDirectory(runDirectory));
     return 0;
   }
@@ -87,17 +150,15 @@ abstract class CheckpointCommand implements Callable<Integer> {
     }
   }
 
-  private Result readFromCluster() throws IOException {
+  private Result readFromCluster() throws IOException, InterruptedException {
     try (ApiClient client = cluster.connectClient();
         ThreadScheduler scheduler = new ThreadScheduler(/* taskThreadCount= */ 1);
         ObjectStore objects =
             openStore(client.locateLatestCheckpoint(jobName).snapshots(), scheduler)) {
-      return readLatest(
-          () -> client.locateLatestCheckpoint(jobName),
-          latest ->
-              () ->
-                  readLocation(
-                      client.getSubmission(jobName).definition(), objects, latest.location()));
+      return readFromLeader(
+          client,
+          jobName,
+          location -> readLocation(client.getSubmission(jobName).definition(), objects, location));
     }
   }
 
@@ -133,7 +194,7 @@ abstract class CheckpointCommand implements Callable<Integer> {
     ObjectStore objects = new ReadOnlyObjectStore(store);
     ObjectStore jobObjects = objects.withPrefix(location.jobPrefix());
     CheckpointManifest manifest =
-        CheckpointManifest.FORMAT.readDocument(jobObjects, location.manifestObject());
+        CheckpointManifest.FORMAT.readDocument(jobObjects, selectManifest(location));
     return readCheckpoint(
         new SavedCheckpoint(
             definition, manifest, location.unpublishedManifests(), objects, jobObjects));

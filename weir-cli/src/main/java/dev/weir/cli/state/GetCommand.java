@@ -2,7 +2,6 @@ package dev.weir.cli.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobArguments;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
@@ -10,13 +9,9 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.StoredRow;
 import dev.weir.api.internal.table.TableSchema;
 import dev.weir.cli.client.Result;
-import dev.weir.cli.job.JarJobLoader;
-import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
-import dev.weir.runtime.concurrent.JobScheduler;
-import dev.weir.runtime.control.JobDefinition;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -25,12 +20,10 @@ import dev.weir.state.StateHandle;
 import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
-import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,19 +71,7 @@ final class GetCommand extends CheckpointCommand {
   @Override
   Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
     List<Long> times = listTimes();
-    try (TemporaryDirectory directory = TemporaryDirectory.createDirectory("weir-state")) {
-      JarJobLoader loader =
-          new JarJobLoader(
-              jar -> ContentObjects.readContent(checkpoint.objects(), jar), directory.path());
-      JobDefinition definition = checkpoint.definition();
-      JobArguments arguments =
-          definition
-              .createArguments()
-              .withSavedParameters(checkpoint.manifest().shape().parameters().keySet());
-      JobGraph graph = loader.loadPipeline(definition, arguments).buildGraph();
-      return JobScheduler.callWithClassLoader(
-          loader.getContextClassLoader(definition), () -> readKeyState(checkpoint, graph, times));
-    }
+    return applyToGraph(checkpoint, graph -> readKeyState(checkpoint, graph, times));
   }
 
   private Result readKeyState(SavedCheckpoint checkpoint, JobGraph graph, List<Long> times)
@@ -157,10 +138,7 @@ final class GetCommand extends CheckpointCommand {
   }
 
   private KeyedNode<?, ?, ?> findFunction(JobGraph graph) {
-    Map<String, KeyedNode<?, ?, ?>> nodesByName = new LinkedHashMap<>();
-    for (Node node : graph.nodes()) {
-      if (node instanceof KeyedNode<?, ?, ?> keyed) nodesByName.put(keyed.name(), keyed);
-    }
+    Map<String, KeyedNode<?, ?, ?>> nodesByName = listFunctions(graph);
     KeyedNode<?, ?, ?> node = nodesByName.get(functionName);
     if (node != null) return node;
     throw new ConfigurationException(

@@ -1,7 +1,6 @@
 package dev.weir.cli.state;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.Connectors;
 import dev.weir.api.ImportInput;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
@@ -84,6 +83,12 @@ final class ImportCommand implements Callable<Integer> {
   private String name = "";
 
   @Option(
+      names = "--export",
+      paramLabel = "DIR",
+      description = "Read the output of weir state export, instead of the job's own inputs.")
+  private @Nullable Path exportPath;
+
+  @Option(
       names = "--watermark",
       paramLabel = "TIME",
       description = "The watermark at which the job starts, such as 2027-01-04T00:00:00Z.")
@@ -132,44 +137,49 @@ final class ImportCommand implements Callable<Integer> {
     try (TemporaryDirectory jarDirectory = TemporaryDirectory.createDirectory("weir-jar")) {
       String result =
           new JarJobLoader(_ -> jar.orElseThrow().getContent(), jarDirectory.path())
-              .applyToJob(jobType, jarObject, job -> runImport(createPlan(job, jarObject)));
+              .applyToJob(jobType, jarObject, job -> runImport(job, jarObject));
       System.out.println(result);
     }
     return 0;
   }
 
-  private ImportPlan createPlan(Job job, @Nullable String jarObject) {
+  private ImportPlan createPlan(Job job, @Nullable String jarObject) throws IOException {
     JobArguments arguments = new JobArguments(JobFlags.parseFlags(jobArguments));
-    ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
-    var shape = ImportManifests.describeShape(job.getName(), arguments, execution);
+    CheckpointManifest template;
     List<ImportPlan.Input<?>> inputs = new ArrayList<>();
-    for (ImportInput<?> input : job.listImportInputs(arguments))
-      inputs.add(bindSource(input, arguments));
-    if (inputs.isEmpty())
-      throw new ConfigurationException(
-          "The job %s has no import; it must override Job.listImportInputs".formatted(jobType));
+    if (exportPath == null) {
+      ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
+      for (ImportInput<?> input : job.listImportInputs(arguments))
+        inputs.add(ImportPlan.Input.bindInput(input, execution, arguments));
+      if (inputs.isEmpty())
+        throw new ConfigurationException(
+            "The job %s has no import; it must override Job.listImportInputs".formatted(jobType));
+      template =
+          ImportManifests.createTemplate(jobType, arguments, execution, selectWatermark(inputs));
+    } else {
+      if (watermark != null)
+        throw new ConfigurationException(
+            "--watermark cannot be given with --export, which has one");
+      ExportDirectory export = new ExportDirectory(exportPath.toAbsolutePath());
+      CheckpointManifest exported = export.readCompleteManifest();
+      arguments = arguments.withSavedParameters(exported.shape().parameters().keySet());
+      ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
+      template = ImportManifests.continueExport(jobType, arguments, execution, exported);
+      inputs.addAll(
+          new ExportInputs(export, exported, template).listInputs(execution, shard, shardCount));
+    }
     arguments.checkAllFlagsRead();
     JobFlags.checkFlagsUnambiguous(Objects.requireNonNull(command), arguments.getReadNames());
     return new ImportPlan(
-        execution,
-        shape,
+        template,
         jarObject,
         inputs,
-        selectWatermark(inputs),
         Ranges.checkRange(
             "--parallelism",
             Objects.requireNonNullElse(parallelism, Machine.getCoreCount()),
             1,
             KeyGroups.COUNT),
         shardCount);
-  }
-
-  private static <T> ImportPlan.Input<T> bindSource(ImportInput<T> input, JobArguments arguments) {
-    return new ImportPlan.Input<>(
-        input,
-        arguments.findSetting(input.flagName()).isEmpty()
-            ? null
-            : Connectors.createSource(arguments, input.flagName(), input.format()));
   }
 
   private long selectWatermark(List<ImportPlan.Input<?>> inputs) {
@@ -186,13 +196,17 @@ final class ImportCommand implements Callable<Integer> {
     return times.isEmpty() ? Long.MIN_VALUE : times.getFirst().toEpochMilli();
   }
 
-  private String runImport(ImportPlan plan) {
-    try (ThreadScheduler scheduler = new ThreadScheduler(/* taskThreadCount= */ 1);
-        ObjectStore store =
-            new RetryingObjectStore(
-                ObjectStores.openStore(SnapshotLocation.normalizeLocation(snapshots)), scheduler)) {
+  private String runImport(Job job, @Nullable String jarObject) {
+    try {
+      ImportPlan plan = createPlan(job, jarObject);
       ImportResources resources = ImportResources.deriveFromHeap(threadCount, temporaryDirectory);
-      return runStep(new StateImport(name, plan, shard, store, resources, System.err::println));
+      try (ThreadScheduler scheduler = new ThreadScheduler(/* taskThreadCount= */ 1);
+          ObjectStore store =
+              new RetryingObjectStore(
+                  ObjectStores.openStore(SnapshotLocation.normalizeLocation(snapshots)),
+                  scheduler)) {
+        return runStep(new StateImport(name, plan, shard, store, resources, System.err::println));
+      }
     } catch (InvalidRowException failure) {
       throw new CommandException(ExitCode.REFUSED, String.valueOf(failure.getMessage()));
     } catch (IOException failure) {

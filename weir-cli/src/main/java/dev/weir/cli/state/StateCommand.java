@@ -4,6 +4,11 @@ import picocli.CommandLine.Command;
 
 /** {@code weir state}. */
 @Command(
-    description = "Read, verify or import a job's state.",
-    subcommands = {GetCommand.class, InspectCommand.class, ImportCommand.class})
+    description = "Read, verify, import or export a job's state.",
+    subcommands = {
+      GetCommand.class,
+      InspectCommand.class,
+      ImportCommand.class,
+      ExportCommand.class
+    })
 public final class StateCommand {}

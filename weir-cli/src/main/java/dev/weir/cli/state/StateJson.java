@@ -1,7 +1,5 @@
 package dev.weir.cli.state;
 
-import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,23 +12,23 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.weir.runtime.checkpoint.RecordJson;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a job's own types as JSON, by their fields, so that they need no printing code. */
 final class StateJson {
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
-          .visibility(PropertyAccessor.GETTER, Visibility.NONE)
-          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
-          .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+      RecordJson.createMapperBuilder()
+          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -70,6 +68,23 @@ final class StateJson {
   }
 
   private StateJson() {}
+
+  static byte[] formatValue(@Nullable Object value) throws IOException {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Returns a generator that separates no top-level values. */
+  static JsonGenerator createGenerator(OutputStream output) throws IOException {
+    return MAPPER.createGenerator(output).setRootValueSeparator(null);
+  }
+
+  static JsonParser createParser(String json) throws IOException {
+    return MAPPER.createParser(json);
+  }
+
+  static <T> @Nullable T readValue(JsonParser parser, Class<T> type) throws IOException {
+    return MAPPER.readValue(parser, type);
+  }
 
   static JsonNode convertValue(Object value) {
     return MAPPER.valueToTree(value);

@@ -3,8 +3,6 @@ package dev.weir.cli.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.api.Connectors;
-import dev.weir.api.ImportInput;
 import dev.weir.api.JobArguments;
 import dev.weir.cli.testing.AccountsJob;
 import dev.weir.cli.testing.AccountsJob.Channel;
@@ -188,21 +186,17 @@ class ShardedImportTest extends ProcessTest {
     ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
     ImportPlan plan =
         new ImportPlan(
-            execution,
-            ImportManifests.describeShape(job.getName(), arguments, execution),
+            ImportManifests.createTemplate(
+                job.getName(), arguments, execution, /* watermark= */ 50),
             /* jarObject= */ null,
-            List.of(bindSource(job.listImportInputs(arguments).getFirst(), arguments)),
-            /* watermark= */ 50,
+            List.of(
+                ImportPlan.Input.bindInput(
+                    job.listImportInputs(arguments).getFirst(), execution, arguments)),
             /* parallelism= */ 3,
             /* shardCount= */ 2);
     ImportResources resources =
         new ImportResources(/* threadCount= */ 2, /* threadMemoryBytes= */ 512 << 10, directory);
     return new StateImport("old", plan, shard, objects, resources, _ -> {});
-  }
-
-  private static <T> ImportPlan.Input<T> bindSource(ImportInput<T> input, JobArguments arguments) {
-    return new ImportPlan.Input<>(
-        input, Connectors.createSource(arguments, input.flagName(), input.format()));
   }
 
   private Stream<String> listNames() throws IOException {

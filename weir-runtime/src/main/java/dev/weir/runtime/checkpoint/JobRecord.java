@@ -12,7 +12,9 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,11 +139,18 @@ public record JobRecord(
   /** Requires an accepted job, which has a saved manifest. */
   public CheckpointLocation locateLatestCheckpoint() {
     CheckpointRef saved = Objects.requireNonNull(checkpoints.saved());
+    CheckpointRef published = checkpoints.unpublished().isEmpty() ? saved : checkpoints.published();
+    Map<Long, String> savepointManifests = new TreeMap<>();
+    checkpoints
+        .savepoints()
+        .forEach(ref -> savepointManifests.put(ref.checkpoint(), ref.manifestObject()));
     return new CheckpointLocation(
         getPrefix(id),
         saved.checkpoint(),
         saved.manifestObject(),
-        checkpoints.unpublished().stream().map(CheckpointRef::manifestObject).toList());
+        checkpoints.unpublished().stream().map(CheckpointRef::manifestObject).toList(),
+        published == null ? null : published.manifestObject(),
+        savepointManifests);
   }
 
   /** Returns whether tasks must run, to process input or to publish. */

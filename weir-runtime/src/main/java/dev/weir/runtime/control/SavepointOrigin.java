@@ -19,17 +19,20 @@ public record SavepointOrigin(
   /** Starts the job id of an import. No job's name or id starts with an underscore. */
   public static final String IMPORT_ID_PREFIX = "_import-";
 
+  /** The details of a position in an import from rows, which no source can continue. */
+  public static final String IMPORT_POSITION = "import/1";
+
   private static final Pattern IMPORT_NAME_PATTERN = Pattern.compile("[\\w-]{1,63}");
 
-  /** An import is the only checkpoint of a job that has no record, and has read no input. */
-  public static SavepointOrigin forImport(String importName) {
+  /** An import is the only checkpoint of a job that has no record and no output. */
+  public static SavepointOrigin forImport(String importName, boolean isInputReplaced) {
     if (!IMPORT_NAME_PATTERN.matcher(importName).matches())
       throw new ConfigurationException(
           "Invalid import name: expected 1 to 63 letters, digits, '-' or '_'");
     return new SavepointOrigin(
         IMPORT_ID_PREFIX + importName,
         /* checkpoint= */ 1,
-        /* isInputReplaced= */ true,
-        /* isOldOutputIgnored= */ false);
+        isInputReplaced,
+        /* isOldOutputIgnored= */ true);
   }
 }

@@ -61,9 +61,17 @@ final class StartPoints {
         jobs.findJob(requested.jobName())
             .map(job -> getRecord(job).id())
             .orElse(requested.jobName());
-    JobRecord.Origin origin =
-        new JobRecord.Origin(parentId, requested.checkpoint(), requested.isInputReplaced());
-    return jobs.findRecord(jobName).filter(record -> origin.equals(record.origin())).isPresent();
+    // An import without positions replaces the input, whatever was requested.
+    boolean isImport = parentId.startsWith(SavepointOrigin.IMPORT_ID_PREFIX);
+    return jobs.findRecord(jobName)
+        .map(JobRecord::origin)
+        .filter(
+            origin ->
+                origin.jobId().equals(parentId)
+                    && origin.checkpoint() == requested.checkpoint()
+                    && (origin.isInputReplaced() == requested.isInputReplaced()
+                        || (isImport && origin.isInputReplaced())))
+        .isPresent();
   }
 
   private CompletableFuture<StartPoint> findStoredCheckpoint(SavepointOrigin requested) {

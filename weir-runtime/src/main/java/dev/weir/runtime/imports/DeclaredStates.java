@@ -3,7 +3,6 @@ package dev.weir.runtime.imports;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.ImportContext;
 import dev.weir.api.codec.Codec;
-import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
@@ -21,11 +20,10 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   private final long watermark;
   private final Map<String, Object> statesByName = new TreeMap<>();
 
-  DeclaredStates(KeyedNode<?, ?, ?> function, KeyedStore store, long watermark) {
-    this.functionName = function.name();
+  DeclaredStates(String functionName, KeyedStore store, long watermark) {
+    this.functionName = functionName;
     this.store = store;
     this.watermark = watermark;
-    var _ = function.factory().apply(this);
   }
 
   @Override

@@ -1,73 +1,94 @@
 package dev.weir.runtime.imports;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Connectors;
 import dev.weir.api.ImportInput;
+import dev.weir.api.JobArguments;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
-import dev.weir.api.graph.Node;
 import dev.weir.api.source.Source;
-import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.runtime.worker.ImportManifests;
 import dev.weir.state.KeyedStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an import builds. All of its processes must agree on everything but the sources.
  *
+ * @param template the manifest without state; see {@link ImportManifests}
  * @param jarObject the name that the job's jar has by its content, or null for a built-in job
- * @param watermark {@link Long#MIN_VALUE} if there is none
  * @param parallelism the number of key ranges of each function
  */
 public record ImportPlan(
-    ExecutionPlan execution,
-    JobShape shape,
+    CheckpointManifest template,
     @Nullable String jarObject,
     List<Input<?>> inputs,
-    long watermark,
     int parallelism,
     int shardCount) {
 
-  /** {@code source} is null if this process was given none. */
-  public record Input<T>(ImportInput<T> definition, @Nullable Source<T> source) {}
+  /** A keyed function, whose {@code declarer} declares its states. */
+  public record Target(Codec<?> keyCodec, Consumer<StateRegistry> declarer) {
+    @SuppressWarnings("unchecked") // appendKey reports a key of another type.
+    Codec<Object> getKeyCodec() {
+      return (Codec<Object>) keyCodec;
+    }
+  }
 
-  public ImportPlan {
-    for (Input<?> input : inputs) {
-      Source<?> source = input.source();
+  /** {@code source} is null if this process was given none. */
+  public record Input<T extends Record>(
+      ImportInput<T> definition, Target target, @Nullable Source<T> source) {
+    public Input {
       if (source != null && !source.isBounded())
         throw new ConfigurationException(
-            "--%s=%s has no end"
-                .formatted(input.definition().flagName(), source.describeLocation()));
-      var _ = findFunction(execution, input.definition().functionName());
+            "--%s=%s has no end".formatted(definition.flagName(), source.describeLocation()));
     }
-  }
 
-  private static KeyedNode<?, ?, ?> findFunction(ExecutionPlan execution, String name) {
-    for (Node node : execution.getGraph().nodes()) {
-      if (node instanceof KeyedNode<?, ?, ?> keyed && node.name().equals(name)) return keyed;
+    /** Binds one of a job's inputs to its function, and to the source that its flag names. */
+    public static <T extends Record> Input<T> bindInput(
+        ImportInput<T> input, ExecutionPlan execution, JobArguments arguments) {
+      KeyedNode<?, ?, ?> function =
+          ImportManifests.listFunctions(execution).stream()
+              .filter(node -> node.name().equals(input.functionName()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new ConfigurationException(
+                          "The import input %s names the function %s, but the job has no such keyed function"
+                              .formatted(input.flagName(), input.functionName())));
+      return new Input<>(
+          input,
+          new Target(
+              function.partitioning().keyCodec(),
+              registry -> {
+                var _ = function.factory().apply(registry);
+              }),
+          arguments.findSetting(input.flagName()).isEmpty()
+              ? null
+              : Connectors.createSource(arguments, input.flagName(), input.rowType()));
     }
-    throw new ConfigurationException(
-        "An import input names the function %s, but the job has no such keyed function"
-            .formatted(name));
-  }
-
-  KeyedNode<?, ?, ?> getFunction(String name) {
-    return findFunction(execution, name);
   }
 
   List<String> listFunctionNames() {
     return inputs.stream().map(input -> input.definition().functionName()).distinct().toList();
   }
 
-  @SuppressWarnings("unchecked") // appendKey reports a key of another type.
-  Codec<Object> getKeyCodec(String functionName) {
-    return (Codec<Object>) getFunction(functionName).partitioning().keyCodec();
+  long getWatermark(String functionName) {
+    return template.operators().stream()
+        .filter(operator -> operator.name().equals(functionName))
+        .findFirst()
+        .orElseThrow()
+        .watermark();
   }
 
   /** Appends the key of {@code row} to {@code output}, and returns its length. */
-  static <T> int appendKey(
+  static <T extends Record> int appendKey(
       ImportInput<T> input, Codec<Object> keyCodec, T row, ByteArrayOutput output) {
     Object key = Objects.requireNonNull(input.keySelector().apply(row), "The row's key is null");
     int start = output.getLength();
@@ -92,15 +113,18 @@ public record ImportPlan(
   /** Identifies all on which a stored result depends, except for the rows. */
   String computeDigest() {
     return ImportObjects.computeDigest(
-        shape.jobType(),
-        shape.parameters(),
-        shape.operators(),
+        template.shape().jobType(),
+        template.shape().parameters(),
+        template.shape().operators(),
+        template.sources(),
+        template.operators(),
         String.valueOf(jarObject),
         inputs.stream()
             .map(Input::definition)
-            .map(input -> List.of(input.flagName(), input.rowCodec().getSchema()))
+            .map(
+                input ->
+                    List.of(input.flagName(), Codecs.forCompactRecord(input.rowType()).getSchema()))
             .toList(),
-        watermark,
         parallelism,
         shardCount);
   }

@@ -5,6 +5,7 @@ import dev.weir.api.ImportInput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.imports.ImportObjects.RangeState;
@@ -40,7 +41,8 @@ import java.util.function.Consumer;
  */
 final class RangeBuilder {
   /** An input with its importer for this range. */
-  private record Importer<T>(ImportInput<T> input, Consumer<T> action) {}
+  private record Importer<T extends Record>(
+      ImportInput<T> input, Codec<T> rowCodec, Consumer<T> action) {}
 
   private record PendingRow<T>(Consumer<T> action, T row, int partitionIndex, long offset) {
     void importRow() {
@@ -54,7 +56,7 @@ final class RangeBuilder {
   private final int range;
   private final ObjectStore objects;
   private final ImportResources resources;
-  private final Codec<Object> keyCodec;
+  private final ImportPlan.Target target;
   private final List<PendingRow<?>> batch = new ArrayList<>();
   private final ByteArrayOutput keys = new ByteArrayOutput(64);
   private final int[] keyOffsets = new int[KeyedStore.MAX_PREFETCH_COUNT];
@@ -76,7 +78,7 @@ final class RangeBuilder {
     this.range = range;
     this.objects = objects;
     this.resources = resources;
-    keyCodec = plan.getKeyCodec(functionName);
+    target = getInput(partitions.getFirst()).target();
   }
 
   /** Returns only after its last upload, so that no object appears after the import's cleanup. */
@@ -95,7 +97,7 @@ final class RangeBuilder {
         KeyedStore store = backend.openStore(createSpec())) {
       List<Importer<?>> importers = createImporters(store);
       sortRows(sorter, executor);
-      store.advanceWatermark(plan.watermark());
+      store.advanceWatermark(plan.getWatermark(functionName));
       sorter.readRows((bytes, start, end) -> importRows(bytes, start, end, importers, store));
       importBatch(store);
       return new RangeState(storeSnapshot(store), rowCount);
@@ -116,7 +118,8 @@ final class RangeBuilder {
   /** Returns the importer of each partition. */
   private List<Importer<?>> createImporters(KeyedStore store) {
     DeclaredStates states =
-        new DeclaredStates(plan.getFunction(functionName), store, plan.watermark());
+        new DeclaredStates(functionName, store, plan.getWatermark(functionName));
+    target.declarer().accept(states);
     Map<Integer, Importer<?>> importersByInput = new HashMap<>();
     List<Importer<?>> importers = new ArrayList<>();
     for (PartitionRows partition : partitions)
@@ -127,8 +130,10 @@ final class RangeBuilder {
     return importers;
   }
 
-  private static <T> Importer<T> createImporter(ImportInput<T> input, DeclaredStates states) {
-    return new Importer<>(input, input.importerFactory().apply(states));
+  private static <T extends Record> Importer<T> createImporter(
+      ImportInput<T> input, DeclaredStates states) {
+    return new Importer<>(
+        input, Codecs.forCompactRecord(input.rowType()), input.importerFactory().apply(states));
   }
 
   private ImportPlan.Input<?> getInput(PartitionRows partition) {
@@ -186,11 +191,12 @@ final class RangeBuilder {
     }
   }
 
-  private <T> void addRow(
+  private <T extends Record> void addRow(
       Importer<T> importer, int partitionIndex, long offset, ByteArrayInput rows) {
-    T row = importer.input().rowCodec().readValue(rows);
+    T row = importer.rowCodec().readValue(rows);
     keyOffsets[batch.size()] = keys.getLength();
-    keyLengths[batch.size()] = ImportPlan.appendKey(importer.input(), keyCodec, row, keys);
+    keyLengths[batch.size()] =
+        ImportPlan.appendKey(importer.input(), target.getKeyCodec(), row, keys);
     batch.add(new PendingRow<>(importer.action(), row, partitionIndex, offset));
   }
 

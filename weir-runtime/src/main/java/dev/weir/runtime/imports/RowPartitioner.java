@@ -4,6 +4,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.ImportInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
@@ -26,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  * Reads one partition, and stores its rows divided by key range. In a segment, each row follows
  * three numbers: the differences to the previous row's offset and time, and its length.
  */
-final class RowPartitioner<T> implements RecordConsumer<T> {
+final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
   private static final int RECORDS_PER_READ = 1024;
 
   private final ImportInput<T> input;
   private final Source<T> source;
   private final PartitionPosition start;
+  private final Codec<T> rowCodec;
   private final Codec<Object> keyCodec;
   private final ObjectStore objects;
   private final int bufferBytes;
@@ -46,19 +48,20 @@ final class RowPartitioner<T> implements RecordConsumer<T> {
   private long rowCount;
 
   RowPartitioner(
-      ImportPlan plan,
-      ImportInput<T> input,
+      ImportPlan.Input<T> input,
       Source<T> source,
       PartitionPosition start,
+      int rangeCount,
       ObjectStore objects,
       int bufferBytes) {
-    this.input = input;
+    this.input = input.definition();
     this.source = source;
     this.start = start;
     this.objects = objects;
     this.bufferBytes = bufferBytes;
-    keyCodec = plan.getKeyCodec(input.functionName());
-    segments = new ByteArrayOutput[plan.parallelism()];
+    rowCodec = Codecs.forCompactRecord(this.input.rowType());
+    keyCodec = input.target().getKeyCodec();
+    segments = new ByteArrayOutput[rangeCount];
     Arrays.setAll(segments, _ -> new ByteArrayOutput(0));
     previousOffsets = new long[segments.length];
     previousTimes = new long[segments.length];
@@ -95,7 +98,7 @@ final class RowPartitioner<T> implements RecordConsumer<T> {
       long time = input.timeSelector().applyAsLong(row);
       segment.writeSignedVarLong(time - previousTimes[range]);
       encodedRow.truncateTo(0);
-      input.rowCodec().writeValue(row, encodedRow);
+      rowCodec.writeValue(row, encodedRow);
       segment.writeSignedVarLong(encodedRow.getLength());
       segment.writeBytes(encodedRow.getArray(), 0, encodedRow.getLength());
       previousTimes[range] = time;

@@ -17,7 +17,6 @@ import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.imports.ImportObjects.RangeState;
 import dev.weir.runtime.imports.ImportObjects.ShardRows;
-import dev.weir.runtime.worker.ImportManifests;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
@@ -71,7 +70,7 @@ public final class StateImport {
     this.shard = shard;
     this.resources = resources;
     this.progressListener = progressListener;
-    origin = SavepointOrigin.forImport(name);
+    origin = SavepointOrigin.forImport(name, /* isInputReplaced= */ false);
     planDigest = plan.computeDigest();
     objects = store.withPrefix(JobRecord.getPrefix(origin.jobName()));
   }
@@ -112,8 +111,8 @@ public final class StateImport {
     return reads;
   }
 
-  private <T> void addReads(int inputIndex, ImportPlan.Input<T> input, List<PartitionRead> reads)
-      throws IOException {
+  private <T extends Record> void addReads(
+      int inputIndex, ImportPlan.Input<T> input, List<PartitionRead> reads) throws IOException {
     Source<T> source = input.source();
     if (source == null) return;
     for (PartitionPosition start : source.discoverPartitions(List.of())) {
@@ -125,10 +124,10 @@ public final class StateImport {
               digest,
               () ->
                   new RowPartitioner<>(
-                          plan,
-                          input.definition(),
+                          input,
                           source,
                           start,
+                          plan.parallelism(),
                           objects,
                           resources.getBufferBytes())
                       .partitionRows(digest, inputIndex)));
@@ -232,23 +231,23 @@ public final class StateImport {
       throws IOException {
     List<OperatorSnapshot> operators = new ArrayList<>();
     long rowCount = 0;
-    for (String function : plan.listFunctionNames()) {
+    for (OperatorSnapshot operator : plan.template().operators()) {
       List<StateHandle> handles = new ArrayList<>();
-      for (String key : keysByFunction.getOrDefault(function, List.of())) {
+      for (String key : keysByFunction.getOrDefault(operator.name(), List.of())) {
         RangeState state =
             RANGES.format().readDocument(objects, Objects.requireNonNull(namesByKey.get(key)));
         handles.add(state.handle());
         rowCount += state.rowCount();
       }
-      operators.add(new OperatorSnapshot(function, plan.watermark(), handles));
+      operators.add(operator.withHandles(handles));
     }
     long expectedRowCount = partitions.stream().mapToLong(PartitionRows::rowCount).sum();
     if (rowCount != expectedRowCount)
       throw new IllegalStateException(
           "The ranges have rowCount=%d, expected %d".formatted(rowCount, expectedRowCount));
-    if (rowCount == 0)
+    if (partitions.isEmpty())
       throw new ConfigurationException(
-          "The import has no rows; the job reads them from %s"
+          "The import has no input; the job reads them from %s"
               .formatted(
                   plan.inputs().stream()
                       .map(input -> "--" + input.definition().flagName())
@@ -259,8 +258,8 @@ public final class StateImport {
             origin.jobName(),
             origin.checkpoint(),
             checkpointId,
-            plan.shape(),
-            ImportManifests.createSources(plan.execution(), plan.watermark()),
+            plan.template().shape(),
+            plan.template().sources(),
             operators,
             List.of());
     String objectName =

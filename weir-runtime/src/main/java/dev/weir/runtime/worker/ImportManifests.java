@@ -1,35 +1,139 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.snapshot.StateDescriptor;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The parts of an import's manifest that {@link JobPreparer} fits a new job to. */
+/**
+ * Creates the <em>template</em> of an import: its manifest without state, which {@link JobPreparer}
+ * fits a new job to. A table has no partitions in it, so the job reads it from its start.
+ */
 public final class ImportManifests {
+  /** {@code mapKeyCodec} is null unless the state is a map. */
+  public record StateCodecs(@Nullable Codec<?> mapKeyCodec, Codec<?> valueCodec) {}
+
   private ImportManifests() {}
 
-  /** Returns a shape with the job's parameters and functions, and without output. */
-  public static JobShape describeShape(String jobType, JobArguments arguments, ExecutionPlan plan) {
-    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
+  /** Gives each stream one partition at {@code watermark}, which the job's real partitions join. */
+  public static CheckpointManifest createTemplate(
+      String jobType, JobArguments arguments, ExecutionPlan plan, long watermark) {
+    List<SourceSnapshot> streams =
+        plan.listSources().stream()
+            .filter(node -> !node.isTable())
+            .map(node -> new SourceSnapshot(node.name(), List.of(createPartition(node, watermark))))
+            .toList();
+    List<OperatorSnapshot> operators =
+        listFunctions(plan).stream()
+            .map(node -> new OperatorSnapshot(node.name(), watermark, List.of()))
+            .toList();
+    return createManifest(plan, describeShape(jobType, arguments, plan, null), streams, operators);
+  }
+
+  /** Continues the positions and times of {@code exported}, if the job can read its state. */
+  public static CheckpointManifest continueExport(
+      String jobType, JobArguments arguments, ExecutionPlan plan, CheckpointManifest exported) {
+    if (exported.shape().parameterTexts() == null)
+      throw new ConfigurationException(
+          "The exported checkpoint has a manifest before version 5. Resume its job, and export a new checkpoint.");
+    JobShape shape = describeShape(jobType, arguments, plan, exported);
+    List<OperatorSnapshot> operators = new ArrayList<>();
+    for (OperatorSnapshot operator : exported.operators()) {
+      if (shape.operators().containsKey(operator.name()))
+        operators.add(operator.withHandles(List.of()).withPendingKeys(List.of()));
+      else if (!TableUpgrade.isTableFunction(exported, operator.name()))
+        throw new ConfigurationException(
+            "The job has no function %s, whose exported state would be lost"
+                .formatted(operator.name()));
+    }
+    List<SourceSnapshot> streams =
+        exported.sources().stream().filter(source -> !source.isTable()).toList();
+    return createManifest(plan, shape, streams, operators);
+  }
+
+  /**
+   * Returns the codecs of the states that {@code function} declares when it continues {@code
+   * saved}.
+   */
+  public static Map<String, StateCodecs> listCodecs(
+      KeyedNode<?, ?, ?> function, JobShape.@Nullable OperatorShape saved) {
+    return StateDeclarations.collectDeclarations(function, saved).listCodecs();
+  }
+
+  /** Returns whether a state is neither dropped nor the copy of a reference table. */
+  public static boolean isOwnState(String name, JobShape.StateShape state) {
+    return !state.equals(JobShape.StateShape.DROPPED)
+        && !TableUpgrade.isTableState(name, state.valueSchema());
+  }
+
+  public static List<KeyedNode<?, ?, ?>> listFunctions(ExecutionPlan plan) {
+    List<KeyedNode<?, ?, ?>> functions = new ArrayList<>();
     for (Node node : plan.getGraph().nodes()) {
-      if (node instanceof KeyedNode<?, ?, ?> keyed)
-        shapes.put(
-            node.name(),
-            StateDeclarations.collectDeclarations(keyed, null)
-                .describeShape(
-                    (_, retentionMillis) ->
-                        new JobShape.Expiry(retentionMillis, StateDescriptor.NOT_EXPIRED)));
+      if (node instanceof KeyedNode<?, ?, ?> keyed) functions.add(keyed);
+    }
+    functions.sort(Comparator.comparing(KeyedNode::name));
+    return functions;
+  }
+
+  /** A function that only distributes a table starts as a new one. */
+  private static CheckpointManifest createManifest(
+      ExecutionPlan plan,
+      JobShape shape,
+      List<SourceSnapshot> streams,
+      List<OperatorSnapshot> operators) {
+    Stream<SourceSnapshot> tables =
+        plan.listSources().stream()
+            .filter(SourceNode::isTable)
+            .map(node -> new SourceSnapshot(node.name(), List.of(), /* isTable= */ true));
+    return new CheckpointManifest(
+        /* jobId= */ "",
+        /* checkpoint= */ 0,
+        /* checkpointId= */ null,
+        shape,
+        Stream.concat(streams.stream(), tables).toList(),
+        operators.stream()
+            .filter(operator -> !plan.listUpstreamSources(operator.name()).isEmpty())
+            .toList(),
+        List.of());
+  }
+
+  private static JobShape describeShape(
+      String jobType,
+      JobArguments arguments,
+      ExecutionPlan plan,
+      @Nullable CheckpointManifest exported) {
+    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
+    for (KeyedNode<?, ?, ?> function : listFunctions(plan)) {
+      JobShape.OperatorShape saved =
+          exported == null ? null : exported.shape().operators().get(function.name());
+      StateDeclarations declarations = StateDeclarations.collectDeclarations(function, saved);
+      if (saved != null) declarations.checkCompatibility(saved);
+      shapes.put(
+          function.name(),
+          declarations.describeShape(
+              (state, retentionMillis) ->
+                  new JobShape.Expiry(
+                      retentionMillis, computeExpiredTime(exported, function.name(), state))));
     }
     return new JobShape(
         jobType,
@@ -37,26 +141,29 @@ public final class ImportManifests {
         new TreeMap<>(arguments.getParameterTexts()),
         plan.describeNodes(),
         shapes,
-        "",
+        /* sinkType= */ "",
         Map.of(),
         Map.of(),
         Map.of(),
-        Map.of());
+        exported == null ? Map.of() : exported.shape().clockJumpDecisions());
   }
 
   /**
-   * Gives each stream one partition at {@code watermark}, which the job's real partitions join. A
-   * table has none, so the job reads it from its start.
+   * A longer retention must not take the entries that had expired at the export for absent ones.
    */
-  public static List<SourceSnapshot> createSources(ExecutionPlan plan, long watermark) {
-    return plan.listSources().stream()
-        .map(
-            node ->
-                new SourceSnapshot(
-                    node.name(),
-                    node.isTable() ? List.of() : List.of(createPartition(node, watermark)),
-                    node.isTable()))
-        .toList();
+  private static long computeExpiredTime(
+      @Nullable CheckpointManifest exported, String functionName, String stateName) {
+    if (exported == null) return StateDescriptor.NOT_EXPIRED;
+    return exported.operators().stream()
+        .filter(operator -> operator.name().equals(functionName))
+        .findFirst()
+        .flatMap(
+            operator ->
+                Optional.ofNullable(exported.shape().operators().get(functionName))
+                    .map(shape -> shape.states().get(stateName))
+                    .map(JobShape.StateShape::expiry)
+                    .map(expiry -> expiry.computeExpiredTime(operator.watermark())))
+        .orElse(StateDescriptor.NOT_EXPIRED);
   }
 
   private static PartitionState createPartition(SourceNode<?> node, long watermark) {
@@ -64,6 +171,11 @@ public final class ImportManifests {
         watermark == Long.MIN_VALUE
             ? EventTime.NO_CLOCK
             : Math.addExact(watermark, node.eventTime().allowedDelay().toMillis());
-    return new PartitionState(new PartitionPosition(0, 0, false, ""), clock, watermark, null, null);
+    return new PartitionState(
+        new PartitionPosition(0, 0, false, SavepointOrigin.IMPORT_POSITION),
+        clock,
+        watermark,
+        null,
+        null);
   }
 }

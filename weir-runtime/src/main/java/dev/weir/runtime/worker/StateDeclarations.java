@@ -70,6 +70,16 @@ final class StateDeclarations implements StateRegistry {
     return collected;
   }
 
+  Map<String, ImportManifests.StateCodecs> listCodecs() {
+    Map<String, ImportManifests.StateCodecs> codecsByName = new TreeMap<>();
+    declarations.forEach(
+        (name, declaration) ->
+            codecsByName.put(
+                name,
+                new ImportManifests.StateCodecs(declaration.keyCodec(), declaration.valueCodec())));
+    return codecsByName;
+  }
+
   private void checkStateIds() {
     Map<Integer, String> namesById = new HashMap<>();
     if (savedShape != null)

@@ -75,6 +75,14 @@ final class BucketCursor {
     sorter.addElement(index, bytes, valueStart, entryEnd - valueStart);
   }
 
+  byte[] copyKey() {
+    return Arrays.copyOfRange(bytes, keyStart, keyEnd);
+  }
+
+  byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, valueStart, entryEnd);
+  }
+
   void copyEntry(ByteArrayOutput target) {
     target.writeBytes(bytes, entryStart, entryEnd - entryStart);
   }

@@ -104,6 +104,15 @@ public final class EntryKey {
     System.arraycopy(recordKey.bytes, Long.BYTES, bytes, restOffset, restLength);
   }
 
+  /** Becomes the record key that {@link #setBucketKey} was given. */
+  public void setRecordKeyOfBucket(EntryKey bucketKey) {
+    int restOffset = TAGGED_HASH_BYTES + 2 * Integer.BYTES;
+    int restLength = bucketKey.length - restOffset;
+    resizeTo(Long.BYTES + restLength);
+    putBigEndianLong(bucketKey.getLong(0));
+    System.arraycopy(bucketKey.bytes, restOffset, bytes, Long.BYTES, restLength);
+  }
+
   public void setTimeKey(long time, EntryKey recordKey) {
     resizeTo(Long.BYTES + recordKey.length);
     putBigEndianLong(time ^ Long.MIN_VALUE);

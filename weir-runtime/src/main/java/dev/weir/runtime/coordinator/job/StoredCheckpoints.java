@@ -55,12 +55,23 @@ public final class StoredCheckpoints {
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
               .formatted(requested.checkpoint(), jobId, refs.keySet()));
     }
+    boolean isInputReplaced =
+        requested.isInputReplaced() || lacksPositions(store, jobId, manifests.getFirst());
     return new StartPoint(
         jobId,
         manifests,
-        requested.isInputReplaced(),
-        !requested.isInputReplaced() && !requested.isOldOutputIgnored(),
+        isInputReplaced,
+        !isInputReplaced && !requested.isOldOutputIgnored(),
         /* isShared= */ false);
+  }
+
+  private static boolean lacksPositions(ObjectStore store, String jobId, CheckpointRef ref)
+      throws IOException {
+    return jobId.startsWith(SavepointOrigin.IMPORT_ID_PREFIX)
+        && CheckpointManifest.FORMAT
+            .readDocument(store.withPrefix(JobRecord.getPrefix(jobId)), ref.manifestObject())
+            .streamPositions()
+            .anyMatch(position -> position.details().equals(SavepointOrigin.IMPORT_POSITION));
   }
 
   /** A resumed job stores a checkpoint again under a later number, so only the content tells. */
