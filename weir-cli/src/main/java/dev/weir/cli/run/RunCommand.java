@@ -99,6 +99,7 @@ public final class RunCommand implements Callable<Integer> {
       for (JobStatus job : jobs) {
         if (isUpgrade && job.state() == JobState.HALTED)
           TerminationHook.stopHaltedJob(engine.getControl(), job, terminationSavepoint);
+        if (origin != null && hasStartedFrom(engine.getControl(), origin)) origin = null;
         // A decision on a record stands, also when the record is replayed in a later run.
         defaults =
             new JobSettings(
@@ -122,6 +123,13 @@ public final class RunCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** Such a job resumes from its own checkpoint, also after its import was deleted. */
+  private boolean hasStartedFrom(ClusterControl control, SavepointOrigin requested) {
+    JobSubmission.Stored stored = control.getSubmission(jobType).join().stored();
+    SavepointOrigin origin = stored == null ? null : stored.origin();
+    return origin != null && origin.jobName().equals(requested.jobName());
   }
 
   /** Returns no job for a new directory. Others may have been submitted through the HTTP API. */

@@ -111,6 +111,27 @@ class MeterImportTest extends ProcessTest {
   }
 
   @Test
+  void resumesWithTheCommandThatStartedFromTheImport() throws Exception {
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1000,100,10,500");
+    long nextDay = WATERMARK + DAY;
+    writeFile(
+        "readings.csv",
+        READINGS_HEADER,
+        formatReading(1, WATERMARK),
+        "1,9,%1$d,%1$d,7".formatted(nextDay),
+        "1,9,%1$d,%1$d,7".formatted(nextDay + WINDOW));
+    weir.runCommand(FILE_IMPORT.replace(" --windows windows.csv", ""));
+    assertThat(weir.tryCommand(RUN).exitCode()).as("a halt at the clock jump").isEqualTo(6);
+
+    weir.runCommand(FILE_IMPORT.replace(" --windows windows.csv", "").replace("old", "other"));
+    weir.tryCommand(RUN.replace("old", "other")).assertFailure(3, "has its own state");
+    weir.runCommand(RUN + " --on-clock-jump 0:2=accept");
+    weir.runCommand(RUN);
+
+    assertThat(readRows(output, "billing", "reading_count")).endsWith("503");
+  }
+
+  @Test
   void continuesGeneratedHistoryAfterKill() throws Exception {
     String history = "generate://?meters=1500&rounds=900&step=5m&start=2021-01-29T00:00:00Z";
     String flags = " --input readings --output output --time-zone Asia/Kathmandu --retention 2d";

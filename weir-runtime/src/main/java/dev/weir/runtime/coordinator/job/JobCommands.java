@@ -295,7 +295,7 @@ public final class JobCommands {
 
   private static RequestException createOriginRefusal(JobRecord record) {
     return createRefusal(
-        "The job %s has its own state, so it cannot start from another job's savepoint. Choose another --name."
+        "The job %s has its own state, so it cannot start from another job's savepoint or an import. Resume it without that flag, or choose another --name or --directory."
             .formatted(record.name()));
   }
 
