@@ -25,4 +25,10 @@ public interface KeyedContext<K, R> extends RecordContext<R> {
    * @return false if it was already scheduled
    */
   boolean requestCheckpointCallback();
+
+  /**
+   * Returns whether {@link KeyedFunction#processSavedKey} may still be called for this key. That
+   * call will not see state that the function discards now, so emit the rows of that state first.
+   */
+  boolean isSavedKeyPending();
 }

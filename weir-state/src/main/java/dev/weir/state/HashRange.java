@@ -11,6 +11,10 @@ public record HashRange(long first, long last) {
     return new HashRange(keyGroups.start() * groupSize, keyGroups.end() * groupSize - 1);
   }
 
+  public boolean containsHash(long hash) {
+    return Long.compareUnsigned(first, hash) <= 0 && Long.compareUnsigned(hash, last) <= 0;
+  }
+
   public Optional<HashRange> intersectRange(HashRange other) {
     long commonFirst = Long.compareUnsigned(first, other.first) > 0 ? first : other.first;
     long commonLast = Long.compareUnsigned(last, other.last) < 0 ? last : other.last;

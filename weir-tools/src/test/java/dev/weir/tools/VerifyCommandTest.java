@@ -116,7 +116,7 @@ class VerifyCommandTest {
   private void writeSuccessorCommit(int checkpoint, boolean isComplete) throws IOException {
     writeFile(
         "output/checkpoint-%012d/commit.json".formatted(checkpoint),
-        "{\"checkpoint\":%d,\"offsets\":{\"0\":3,\"1\":1},\"finished\":[0,1],\"job_id\":\"next\",\"complete\":%b}"
+        "{\"checkpoint\":%d,\"offsets\":{\"0\":5,\"1\":3},\"finished\":[0,1],\"job_id\":\"next\",\"complete\":%b}"
             .formatted(checkpoint, isComplete));
   }
 

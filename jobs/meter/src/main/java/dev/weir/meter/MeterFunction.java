@@ -137,13 +137,20 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     BillingTotals billing = state.billing();
     if (tariff.period().index() > billing.periodIndex()) {
       boolean hasUnreportedChange = !context.requestCheckpointCallback();
-      if (hasUnreportedChange)
+      if (hasUnreportedChange || isLostToScan(billing, context))
         context.emitRecord(BillingRow.TAG, billing.createRow(reading.meterId()));
       if (billing.readingCount() > 0) storeEarlierPeriod(billing);
       state = state.withBilling(BillingTotals.createEmpty(tariff.period().index()));
     }
     meterState.setValue(state);
     return true;
+  }
+
+  /** Returns whether {@link #processSavedKey} is still to come, and would not find {@code bill}. */
+  private boolean isLostToScan(BillingTotals bill, KeyedContext<Long, ?> context) {
+    return bill.readingCount() > 0
+        && context.isSavedKeyPending()
+        && earlierPeriods.hasExpired(BillingPeriod.fromIndex(bill.periodIndex()).archiveTime());
   }
 
   /**

@@ -460,6 +460,11 @@ class MeterFunctionTest {
     }
 
     @Override
+    public boolean isSavedKeyPending() {
+      return false;
+    }
+
+    @Override
     public boolean requestCheckpointCallback() {
       boolean wasMarked = isMarked;
       isMarked = true;

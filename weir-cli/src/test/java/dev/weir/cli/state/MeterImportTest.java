@@ -8,6 +8,7 @@ import dev.weir.cli.testing.Weir;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,27 @@ class MeterImportTest extends ProcessTest {
     assertThat(readRows(output, "billing", TOTALS_HEADER.split(",")))
         .contains("1,2021-01,2007,200,20,601", "1,2021-02,1014,100,10,502", "2,2021-02,77,0,0,8");
     assertThat(readRows(output, "alarms", "feeder_id", "state")).containsExactly("9,cleared");
+  }
+
+  @Test
+  void publishesExpiredBillOfMeterThatReturnsBeforeItsScan() throws Exception {
+    int meterCount = 2000;
+    List<String> totals = new ArrayList<>(List.of(TOTALS_HEADER));
+    List<String> readings = new ArrayList<>(List.of(READINGS_HEADER));
+    for (int meterId = 1; meterId <= meterCount; meterId++) {
+      totals.add(meterId + ",2020-11,5000,0,0,10");
+      readings.add(formatReading(meterId, WATERMARK));
+    }
+    writeFile("totals.csv", totals.toArray(String[]::new));
+    writeFile("readings.csv", readings.toArray(String[]::new));
+
+    weir.runCommand(IMPORT + " --watermark 2021-02-01T12:00:00Z --totals totals.csv");
+    weir.runCommand(RUN + " --parallelism 2");
+
+    assertThat(readRows(output, "billing", "meter_id", "period"))
+        .filteredOn(row -> row.endsWith("2020-11"))
+        .doesNotHaveDuplicates()
+        .hasSize(meterCount);
   }
 
   @Test

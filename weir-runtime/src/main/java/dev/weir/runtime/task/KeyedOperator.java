@@ -42,6 +42,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
+  private @Nullable SavedKeyScan savedKeys;
   private boolean isInTimer;
   private long timerWatermark;
   private boolean hasDueCallbacks;
@@ -175,6 +176,15 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   boolean runCheckpointCallbacks() {
     barrierWatermark = jobWatermark;
     return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
+  }
+
+  void setSavedKeyScan(SavedKeyScan scan) {
+    savedKeys = scan;
+  }
+
+  @Override
+  public boolean isSavedKeyPending() {
+    return savedKeys != null && savedKeys.isPending(this::encodeKey);
   }
 
   /** Calls {@link KeyedFunction#processSavedKey} for the selected key, if it still has state. */

@@ -101,6 +101,7 @@ public final class KeyedTask<K, T, R> extends Task {
             environment.gate(),
             this::getNanos,
             this::wakeUp);
+    operator.setSavedKeyScan(savedKeys);
   }
 
   @Override

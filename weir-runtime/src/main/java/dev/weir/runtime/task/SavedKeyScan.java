@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.state.HashRange;
 import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyPage;
 import dev.weir.state.KeyedStore;
 import java.util.ArrayDeque;
@@ -12,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,14 @@ final class SavedKeyScan {
     boolean hasProgress = advanceScan(checkpoint, hasInput);
     if (hasEnded()) gate.requestCheckpoint(checkpoint);
     return hasProgress;
+  }
+
+  /** Returns whether the encoded key that {@code keySupplier} returns has not had its call. */
+  boolean isPending(Supplier<byte[]> keySupplier) {
+    if (hasEnded()) return false;
+    byte[] key = keySupplier.get();
+    long hash = KeyGroups.hashKey(key, 0, key.length);
+    return listPendingKeys().stream().anyMatch(range -> range.containsHash(hash));
   }
 
   private boolean hasEnded() {
