@@ -117,7 +117,7 @@ def compare_rows(job, sends, commits, rows, parameters_by_savepoint):
                 start, end = offsets.get(partition, 0), commit["offsets"][partition]
                 require(start <= end <= len(log), f"P2: checkpoint={checkpoint} moves {partition} from {start} to {end}")
                 records[partition] = [(offset, log[offset][2]) for offset in range(start, end)]
-            expected += model.compute_rows(records, parameters)
+            expected += model.compute_rows(records, parameters, commit.get("watermark"))
             actual += rows.get(checkpoint, [])
             offsets, parameters = commit["offsets"], parameters_by_savepoint.get(checkpoint, parameters)
         expected, actual = Counter(keep_last_billing_rows(expected)), Counter(actual)

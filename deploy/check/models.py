@@ -70,7 +70,7 @@ class MeterModel:
         self.open_minutes = defaultdict(lambda: defaultdict(int))
         self.raised_feeders = set()
 
-    def compute_rows(self, records_by_partition, parameters):
+    def compute_rows(self, records_by_partition, parameters, stated_watermark):
         allowed_delay, retention, confirmation = (
             parse_duration(parameters[name]) for name in ("allowed-delay", "retention", "clock-confirmation"))
         rows, changed_keys = [], set()
@@ -99,6 +99,8 @@ class MeterModel:
                 if minute + MINUTE > clock.watermark:
                     self.open_minutes[minute][feeder_id] += energy
         watermark = min(clock.watermark for clock in self.clocks.values())
+        if stated_watermark is not None:  # The job watermark may trail.
+            watermark = min(watermark, stated_watermark)
         for start in [start for start in self.open_meters if start + WINDOW <= watermark]:
             rows += [("usage", meter, start, *self.windows[meter, start]) for meter in self.open_meters.pop(start)]
         for minute in sorted(minute for minute in self.open_minutes if minute + MINUTE <= watermark):
@@ -141,7 +143,7 @@ class RatingModel:
         self.tables = {"contracts": {}, "tariffs": {}}
         self.totals = {}
 
-    def compute_rows(self, records_by_partition, _parameters):
+    def compute_rows(self, records_by_partition, _parameters, _stated_watermark):
         rows, changed_meters = [], set()
         # The streams come first, because they see the tables at the offsets of the previous commit record.
         for partition in sorted(records_by_partition, key=lambda name: "/" in name):

@@ -137,6 +137,10 @@ public final class VerifyCommand implements Callable<Integer> {
           "the published rows are exact, but %d input records lie past the last commit record; --allow-unpublished accepts that"
               .formatted(summary.unpublishedRecordCount()));
     }
+    if (summary.isTrailing() && !allowsUnpublished) {
+      throw new VerificationException(
+          "the published rows are exact, but the watermark of the last commit record trails its offsets; --allow-unpublished accepts that");
+    }
     return "OK commits=%d records=%d rows=%d"
         .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount());
   }

@@ -120,6 +120,35 @@ class VerifyCommandTest {
             .formatted(checkpoint, isComplete));
   }
 
+  /**
+   * The alarm's minute ends at the minimum watermark of checkpoint 1, and checkpoint 3 has none.
+   */
+  @Test
+  void expectsTheRowsOfATrailingWatermark() throws IOException {
+    writeWatermark(1, MONDAY_16_00 + 60_000);
+    assertThat(verifyOutput().exitCode()).isZero();
+    writeWatermark(1, MONDAY_16_00 + 60_001);
+    assertFailure("checkpoint 1 has watermark=" + (MONDAY_16_00 + 60_001));
+    writeWatermark(1, MONDAY_16_00);
+    assertFailure("unexpected: alarms");
+
+    Files.move(
+        directory.resolve("output/checkpoint-000000000001/alarms"),
+        directory.resolve("output/checkpoint-000000000003/alarms"));
+    assertThat(verifyOutput().exitCode()).isZero();
+    writeWatermark(3, MONDAY_16_00 + 899_999);
+    assertFailure("checkpoint 3 has watermark=");
+    writeWatermark(3, MONDAY_16_00 + 900_000);
+    assertFailure("the watermark of the last commit record trails");
+    assertThat(verifyOutput("--allow-unpublished").exitCode()).isZero();
+  }
+
+  private void writeWatermark(int checkpoint, long watermark) throws IOException {
+    Path file = directory.resolve("output/checkpoint-%012d/commit.json".formatted(checkpoint));
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("].*", "],\"watermark\":" + watermark + "}"));
+  }
+
   @Test
   void rejectsRepeatedRow() throws IOException {
     writeFile("output/checkpoint-000000000001/billing/1.jsonl", formatBillingRow(0, 1));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param finished the partitions of the first source that were read to their end
  * @param isComplete false until the output has the rows of all state that the job started with;
  *     null in a checkpoint that was saved without it
+ * @param watermark the job watermark, up to which all timers have fired; null if it is infinite
  */
 public record CommitRecord(
     long checkpoint,
@@ -26,8 +27,11 @@ public record CommitRecord(
     String jobId,
     @Nullable String checkpointId,
     long epoch,
-    @Nullable Boolean isComplete) {
-  /** Creates the record of a checkpoint that was saved without {@link #isComplete}. */
+    @Nullable Boolean isComplete,
+    @Nullable Long watermark) {
+  /**
+   * Creates the record of a checkpoint that was saved without {@link #isComplete} and a watermark.
+   */
   public CommitRecord(
       long checkpoint,
       Map<String, Long> offsets,
@@ -36,7 +40,7 @@ public record CommitRecord(
       String jobId,
       @Nullable String checkpointId,
       long epoch) {
-    this(checkpoint, offsets, startOffsets, finished, jobId, checkpointId, epoch, null);
+    this(checkpoint, offsets, startOffsets, finished, jobId, checkpointId, epoch, null, null);
   }
 
   /** Creates the record of a job that has read each partition from offset 0. */

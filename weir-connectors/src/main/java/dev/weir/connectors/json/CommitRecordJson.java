@@ -47,6 +47,7 @@ public final class CommitRecordJson {
       generator.writeArrayFieldStart("finished");
       for (int partition : commit.finished()) generator.writeNumber(partition);
       generator.writeEndArray();
+      if (commit.watermark() != null) generator.writeNumberField("watermark", commit.watermark());
       if (!commit.startOffsets().isEmpty())
         writeOffsets(generator, "start_offsets", commit.startOffsets());
       if (commit.isComplete() != null) generator.writeBooleanField("complete", commit.isComplete());
@@ -97,6 +98,7 @@ public final class CommitRecordJson {
     String checkpointId = null;
     Long epoch = null;
     Boolean isComplete = null;
+    Long watermark = null;
     Long formatVersion = null;
     expectNextToken(parser, JsonToken.START_OBJECT);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -105,6 +107,7 @@ public final class CommitRecordJson {
         case "offsets" -> offsets = parseOffsets(parser);
         case "start_offsets" -> startOffsets = parseOffsets(parser);
         case "finished" -> finished = parseFinished(parser);
+        case "watermark" -> watermark = parseLong(parser);
         case "complete" -> isComplete = parseBoolean(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
@@ -130,7 +133,8 @@ public final class CommitRecordJson {
         requireField(parser, "job_id", jobId),
         checkpointId,
         requireField(parser, "epoch", epoch),
-        isComplete);
+        isComplete,
+        watermark);
   }
 
   private static Map<String, Long> parseOffsets(JsonParser parser) throws IOException {

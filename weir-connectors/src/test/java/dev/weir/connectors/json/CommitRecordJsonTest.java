@@ -26,6 +26,16 @@ class CommitRecordJsonTest {
   }
 
   @Test
+  void storesTheWatermark() {
+    CommitRecord commit =
+        new CommitRecord(7, Map.of(), Map.of(), List.of(), "job", null, 3, true, 900L);
+    byte[] json = CommitRecordJson.encodeCommit(commit);
+
+    assertThat(json).asString(UTF_8).contains("\"watermark\":900,");
+    assertThat(CommitRecordJson.decodeCommit(json)).isEqualTo(commit);
+  }
+
+  @Test
   void ignoresUnknownFields() {
     assertThat(decodeText("{\"extra\":{\"a\":[1]}," + JSON.substring(1) + "\n")).isEqualTo(COMMIT);
   }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +49,13 @@ public record CheckpointManifest(
     this(jobId, checkpoint, checkpointId, shape, sources, operators, output, List.of());
   }
 
+  /** Returns the job watermark, which is below that of the sources while a function trails. */
   public long computeWatermark() {
-    return sources.stream().mapToLong(SourceSnapshot::computeWatermark).min().orElseThrow();
+    return LongStream.concat(
+            sources.stream().mapToLong(SourceSnapshot::computeWatermark),
+            operators.stream().mapToLong(OperatorSnapshot::watermark))
+        .min()
+        .orElseThrow();
   }
 
   /**
@@ -117,6 +123,8 @@ public record CheckpointManifest(
             .filter(PartitionPosition::isFinished)
             .map(PartitionPosition::partition)
             .toList();
+    long watermark = computeWatermark();
+    boolean isInfinite = watermark == Long.MIN_VALUE || watermark == Long.MAX_VALUE;
     boolean predatesScans = operators.stream().anyMatch(operator -> operator.pendingKeys() == null);
     return new CommitRecord(
         checkpoint,
@@ -126,6 +134,7 @@ public record CheckpointManifest(
         jobId,
         checkpointId,
         epoch,
-        predatesScans ? null : !hasPendingKeys());
+        predatesScans ? null : !hasPendingKeys(),
+        predatesScans || isInfinite ? null : watermark);
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.state.HashRange;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.StateHandle;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,22 @@ import org.jspecify.annotations.Nullable;
  *     version 5
  * @param pendingKeys the keys that still need {@link dev.weir.api.KeyedFunction#processSavedKey};
  *     null before manifest version 6
+ * @param heldRecords in an acknowledgement, only those of its checkpoint; none before manifest
+ *     version 6
  */
 public record OperatorSnapshot(
     String name,
     long watermark,
     List<StateHandle> handles,
     @Nullable Long latestInputTime,
-    @Nullable List<HashRange> pendingKeys) {
+    @Nullable List<HashRange> pendingKeys,
+    HeldRecords heldRecords) {
+  public OperatorSnapshot {
+    heldRecords = Objects.requireNonNullElse(heldRecords, HeldRecords.NONE);
+  }
+
   public OperatorSnapshot(String name, long watermark, List<StateHandle> handles) {
-    this(name, watermark, handles, null, List.of());
+    this(name, watermark, handles, null, List.of(), HeldRecords.NONE);
   }
 
   public long getLatestInputTime() {
@@ -30,7 +38,8 @@ public record OperatorSnapshot(
   }
 
   public OperatorSnapshot withHandles(List<StateHandle> newHandles) {
-    return new OperatorSnapshot(name, watermark, newHandles, latestInputTime, pendingKeys);
+    return new OperatorSnapshot(
+        name, watermark, newHandles, latestInputTime, pendingKeys, heldRecords);
   }
 
   public List<HashRange> getPendingKeys() {
@@ -38,7 +47,7 @@ public record OperatorSnapshot(
   }
 
   public OperatorSnapshot withPendingKeys(List<HashRange> newKeys) {
-    return new OperatorSnapshot(name, watermark, handles, latestInputTime, newKeys);
+    return new OperatorSnapshot(name, watermark, handles, latestInputTime, newKeys, heldRecords);
   }
 
   public List<StateHandle> findHandles(KeyGroupRange keyGroups) {

@@ -159,13 +159,16 @@ public sealed interface Command {
    * Starts a checkpoint. Staged output up to {@code publishedCheckpoint} is no longer needed. If
    * {@code isLast}, the sources read nothing after the barrier. If {@code isScanComplete}, the
    * saved checkpoint has no pending keys.
+   *
+   * @param watermarkLimits those of the checkpoint after this one
    */
   record Trigger(
       AttemptId attempt,
       long checkpoint,
       long publishedCheckpoint,
       boolean isLast,
-      boolean isScanComplete)
+      boolean isScanComplete,
+      List<Long> watermarkLimits)
       implements AttemptCommand {}
 
   /**

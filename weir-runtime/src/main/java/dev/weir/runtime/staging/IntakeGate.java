@@ -1,5 +1,6 @@
 package dev.weir.runtime.staging;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -18,6 +19,7 @@ public final class IntakeGate {
 
   private final AtomicLong requestedCheckpoint = new AtomicLong();
   private volatile long stagedLimitBytes;
+  private volatile List<Long> watermarkLimits = List.of();
   private volatile long triggerNanos;
   private volatile long triggeredCheckpoint;
   private volatile long lastCheckpoint = Long.MAX_VALUE;
@@ -30,6 +32,15 @@ public final class IntakeGate {
 
   public void setStagedLimitBytes(long byteCount) {
     stagedLimitBytes = byteCount;
+  }
+
+  /** Sets the limits of the first checkpoint, or of the one after the next trigger's. */
+  public void setWatermarkLimits(List<Long> limits) {
+    watermarkLimits = limits;
+  }
+
+  public List<Long> getWatermarkLimits() {
+    return watermarkLimits;
   }
 
   public void recordTrigger(long checkpoint, long nowNanos) {

@@ -36,6 +36,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   final Codec<T> recordCodec;
   final DeferredRecords<T> deferred;
   final TimerChainGuard chainGuard;
+  final WatermarkLimiter limiter = new WatermarkLimiter();
 
   /** The timers of a built-in window always end, however many follow each other. */
   private final boolean isWindow;
@@ -96,6 +97,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     processRecords(reader, count);
     meter.countCall();
     chainGuard.recordInputTime(position.watermark);
+    limiter.countRecords(position.watermark, count);
     position.partition = RecordPosition.NONE;
     return count;
   }

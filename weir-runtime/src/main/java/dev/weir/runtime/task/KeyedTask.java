@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.FunctionWrapper;
 import dev.weir.api.internal.table.TableRuntime;
+import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.ExchangeMessage;
@@ -43,6 +44,7 @@ public final class KeyedTask<K, T, R> extends Task {
   private record FrozenSnapshot(
       long checkpoint,
       long watermark,
+      HeldRecords heldRecords,
       List<HashRange> pendingKeys,
       long alignmentMillis,
       long alignedNanos,
@@ -80,6 +82,7 @@ public final class KeyedTask<K, T, R> extends Task {
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);
     operator.setJobWatermark(restored.watermark());
+    operator.limiter.beginCheckpoint(restored.watermark(), environment.gate().getWatermarkLimits());
     operator.chainGuard.recordInputTime(restored.getLatestInputTime());
     spiller = new StateSpiller(environment, stage, store, () -> checkpoint, this::wakeUp);
     store.setSpillHandler(spiller);
@@ -192,7 +195,10 @@ public final class KeyedTask<K, T, R> extends Task {
     if (orderedInput != null) orderedInput.advanceFrontier(current);
     // A restored timer may be due already, but must not see a table that is partly loaded.
     if (!tables.isLoading()) {
-      long watermark = Math.max(operator.getJobWatermark(), current.watermark());
+      long watermark =
+          Math.max(
+              operator.getJobWatermark(),
+              Math.min(current.watermark(), operator.limiter.getLimit()));
       if (!operator.fireTimers(watermark)) return true;
       store.advanceWatermark(watermark);
       operator.setJobWatermark(watermark);
@@ -217,6 +223,9 @@ public final class KeyedTask<K, T, R> extends Task {
     }
     long watermark = operator.getJobWatermark();
     if (orderedInput != null) orderedInput.passBarrier(barrier);
+    operator.limiter.beginCheckpoint(watermark, environment.gate().getWatermarkLimits());
+    boolean isTrailing = watermark < barrier.watermark() && !tables.isLoading();
+    if (isTrailing) environment.gate().requestCheckpoint(checkpoint + 1);
     chain.sendProgress(checkpoint, watermark, Pace.NO_BACKLOG);
     List<HashRange> pendingKeys = savedKeys.beginSnapshot();
     operator.beginSnapshot(checkpoint);
@@ -231,6 +240,7 @@ public final class KeyedTask<K, T, R> extends Task {
         new FrozenSnapshot(
             checkpoint++,
             watermark,
+            operator.limiter.takeHeldRecords(watermark),
             pendingKeys,
             environment.gate().getMillisSinceTrigger(alignedNanos),
             alignedNanos,
@@ -251,6 +261,7 @@ public final class KeyedTask<K, T, R> extends Task {
             current.watermark(),
             operator.chainGuard.getLatestInputTime(),
             current.pendingKeys(),
+            current.heldRecords(),
             spiller.shareSnapshot(snapshot)),
         new CheckpointTimings(
             0,

@@ -1,5 +1,6 @@
 package dev.weir.runtime.task;
 
+import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.staging.TaskOutput;
@@ -38,6 +39,10 @@ public record TaskSnapshot(
 
   /** The frozen store of a keyed task. */
   public record KeyedState(
-      long watermark, long latestInputTime, List<HashRange> pendingKeys, PendingSnapshot snapshot)
+      long watermark,
+      long latestInputTime,
+      List<HashRange> pendingKeys,
+      HeldRecords heldRecords,
+      PendingSnapshot snapshot)
       implements State {}
 }

@@ -213,7 +213,8 @@ final class CheckpointUploader {
             part.state().watermark(),
             List.of(handle),
             part.state().latestInputTime(),
-            part.state().pendingKeys()));
+            part.state().pendingKeys(),
+            part.state().heldRecords()));
     referencedNames.addAll(part.state().snapshot().listReferencedObjects());
   }
 

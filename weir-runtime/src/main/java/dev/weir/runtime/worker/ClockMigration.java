@@ -127,7 +127,8 @@ final class ClockMigration {
             Long.MIN_VALUE,
             operator.handles(),
             operator.latestInputTime(),
-            operator.pendingKeys());
+            operator.pendingKeys(),
+            operator.heldRecords());
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectTracker;
@@ -128,6 +129,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 () -> getParts().environment().plan().getGraph().sink().hasSharedTransactions(),
                 context.links()::sendOutput));
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
+    gate.setWatermarkLimits(HeldRecords.listWatermarkLimits(deployment.operators()));
     peers = new ArrayList<>(deployment.placement().workers());
     peers.remove(deployment.workerIndex());
   }
@@ -345,6 +347,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             this::sendReport);
     if (trigger.isLast()) gate.recordLastCheckpoint(trigger.checkpoint());
     if (trigger.isScanComplete()) gate.recordScanComplete();
+    gate.setWatermarkLimits(trigger.watermarkLimits());
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
   }

@@ -21,7 +21,8 @@ final class PendingKeysTest {
       boolean hasCheckpoint, boolean hasOrigin, boolean predatesScans, boolean expected) {
     StateHandle handle = new StateHandle(KeyGroups.getRange(0, 1), "data/root", 0, 10, 0, 0, 0);
     OperatorSnapshot operator =
-        new OperatorSnapshot("count", 0, List.of(handle), null, predatesScans ? null : List.of());
+        new OperatorSnapshot(
+            "count", 0, List.of(handle), null, predatesScans ? null : List.of(), HeldRecords.NONE);
     CheckpointManifest manifest =
         new CheckpointManifest("job", 5, null, null, List.of(), List.of(operator), List.of());
     CheckpointRef ref = manifest.createRef("data/manifest", 0);

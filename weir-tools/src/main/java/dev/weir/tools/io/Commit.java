@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A commit record. {@code offsets} holds the next unread offset of each partition that the job
  * knew, and {@code startOffsets} the first offset that it read of each, unless that is 0. {@code
- * isComplete} is null in the records of releases without that field.
+ * isComplete} is null in the records of releases without that field, and so is {@code watermark},
+ * which is also null if it is infinite.
  */
 public record Commit(
     long checkpoint,
@@ -23,11 +24,12 @@ public record Commit(
     Set<Integer> finished,
     Map<Integer, Long> startOffsets,
     String jobId,
-    @Nullable Boolean isComplete) {
+    @Nullable Boolean isComplete,
+    @Nullable Long watermark) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   public Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
-    this(checkpoint, offsets, finished, Map.of(), "", null);
+    this(checkpoint, offsets, finished, Map.of(), "", null, null);
   }
 
   public static Commit parseJson(byte[] json) {
@@ -51,7 +53,8 @@ public record Commit(
           finished,
           startOffsets,
           root.path("job_id").asText(),
-          complete == null ? null : complete.booleanValue());
+          complete == null ? null : complete.booleanValue(),
+          root.has("watermark") ? readInteger(root.path("watermark")) : null);
     } catch (IOException | IllegalArgumentException _) {
       throw new VerificationException(
           "malformed commit record " + new String(json, StandardCharsets.UTF_8));

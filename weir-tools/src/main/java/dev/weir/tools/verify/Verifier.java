@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,9 +48,14 @@ public final class Verifier {
 
   /**
    * The size of an exact output. {@code unpublishedRecordCount} records lie past its last commit.
+   * If {@code isTrailing}, the watermark of that commit is below that of its offsets.
    */
   public record Summary(
-      int commitCount, long recordCount, long rowCount, long unpublishedRecordCount) {}
+      int commitCount,
+      long recordCount,
+      long rowCount,
+      long unpublishedRecordCount,
+      boolean isTrailing) {}
 
   /**
    * Reads the commit records; {@code history} is what the job had imported before {@code input}.
@@ -81,12 +87,13 @@ public final class Verifier {
   /** Verifies the whole output. After a mismatch it scans again, to list some of the rows. */
   public Summary verifyOutput() throws IOException {
     Digest digest = scanShard(0, 1, each -> each);
+    boolean isTrailing = applyStatedWatermarks(digest);
     List<Digest.Bucket> mismatches = findMismatches(digest);
     if (!mismatches.isEmpty()) {
       throw new VerificationException(
           describeMismatches(mismatches) + listDifferences(digest, mismatches.getFirst()));
     }
-    return createSummary(digest);
+    return createSummary(digest, isTrailing);
   }
 
   /**
@@ -123,9 +130,36 @@ public final class Verifier {
           "The digests cover %d partitions, but the input has %d"
               .formatted(digest.partitionCount, input.countPartitions()));
     }
+    boolean isTrailing = applyStatedWatermarks(digest);
     List<Digest.Bucket> mismatches = findMismatches(digest);
     if (!mismatches.isEmpty()) throw new VerificationException(describeMismatches(mismatches));
-    return createSummary(digest);
+    return createSummary(digest, isTrailing);
+  }
+
+  /**
+   * Replaces each commit's minimum partition watermark with the job watermark that it states, and
+   * returns whether the last one trails.
+   */
+  private boolean applyStatedWatermarks(Digest digest) {
+    boolean isTrailing = false;
+    long previous = Long.MIN_VALUE;
+    for (int index = 0; index < commits.size(); index++) {
+      long highest = digest.watermarks[index];
+      long lowest =
+          previous == Long.MIN_VALUE
+              ? Long.MIN_VALUE
+              : Math.min(highest, Math.max(previous, previous + Rules.WINDOW_MILLIS));
+      long stated = Objects.requireNonNullElse(commits.get(index).watermark(), highest);
+      if (stated < lowest || stated > highest) {
+        throw new VerificationException(
+            "checkpoint %d has watermark=%d, expected %d to %d"
+                .formatted(commits.get(index).checkpoint(), stated, lowest, highest));
+      }
+      isTrailing = stated < highest;
+      digest.watermarks[index] = stated;
+      previous = stated;
+    }
+    return isTrailing;
   }
 
   private long computeCheckHash(String ruleText) {
@@ -359,11 +393,12 @@ public final class Verifier {
         .collect(Collectors.joining("", ", for example:", ""));
   }
 
-  private Summary createSummary(Digest digest) {
+  private Summary createSummary(Digest digest, boolean isTrailing) {
     return new Summary(
         commits.size(),
         digest.publishedRecordCount,
         digest.rowCount,
-        digest.unpublishedRecordCount);
+        digest.unpublishedRecordCount,
+        isTrailing);
   }
 }

@@ -57,6 +57,7 @@ public final class KafkaSink implements Sink {
   private final SinkSettings settings;
   private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
   private final ProducerTimeoutFactor timeoutFactor = new ProducerTimeoutFactor();
+  private final TransactionTimeoutGuard timeoutGuard = new TransactionTimeoutGuard();
 
   /** Reads the sink's flags from {@code arguments}. It opens no connection. */
   public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
@@ -176,7 +177,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
-    return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, context);
+    return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, timeoutGuard, context);
   }
 
   @Override

@@ -31,6 +31,7 @@ import dev.weir.connectors.kafka.sink.writer.ProducerTimeoutFactor;
 import dev.weir.connectors.kafka.sink.writer.ProducerWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionalWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,10 +77,12 @@ final class KafkaSinkSession implements SinkSession {
   private final RowLossDetector lossDetector;
   private final OutputInspector inspector;
   private final SinkSettings settings;
+  private final TransactionTimeoutGuard timeoutGuard;
   private final SessionContext context;
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
   private boolean canBeginTransaction = true;
+  private @Nullable Transaction uncommitted;
 
   private KafkaSinkSession(
       RetryingClient client,
@@ -86,6 +90,7 @@ final class KafkaSinkSession implements SinkSession {
       TransactionalWriter writer,
       Map<String, OutputTopic> topicsByStream,
       SinkSettings settings,
+      TransactionTimeoutGuard timeoutGuard,
       SessionContext context)
       throws IOException {
     this.client = client;
@@ -93,6 +98,7 @@ final class KafkaSinkSession implements SinkSession {
     this.writer = writer;
     this.topicsByStream = topicsByStream;
     this.settings = settings;
+    this.timeoutGuard = timeoutGuard;
     this.context = context;
     List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topicsByStream);
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
@@ -111,6 +117,7 @@ final class KafkaSinkSession implements SinkSession {
       SinkSettings settings,
       BatchSizeLimit sizeLimit,
       ProducerTimeoutFactor timeoutFactor,
+      TransactionTimeoutGuard timeoutGuard,
       SessionContext context)
       throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
@@ -127,7 +134,8 @@ final class KafkaSinkSession implements SinkSession {
               .settleTransactions();
       writer = openWriter(settings, client, sizeLimit, timeoutFactor, coordinator, topics, context);
       context.checkEpoch();
-      return new KafkaSinkSession(client, coordinator, writer, topics, settings, context);
+      return new KafkaSinkSession(
+          client, coordinator, writer, topics, settings, timeoutGuard, context);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -169,6 +177,10 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
+    timeoutGuard.checkNextTry(
+        commit.checkpoint(),
+        rowCounts.values().stream().mapToLong(Long::longValue).sum(),
+        getTimeout());
     Map<TopicPartition, Long> rowCountsByPartition = new HashMap<>();
     rowCounts.forEach((shard, rowCount) -> rowCountsByPartition.put(getPartition(shard), rowCount));
     OutputState.Plan plan;
@@ -196,12 +208,21 @@ final class KafkaSinkSession implements SinkSession {
           writtenShards.size());
     }
     if (!writtenShards.isEmpty()) writer.beginTransaction(writtenShards);
-    return new Transaction(commit, rowCounts.keySet(), plan, isRepair);
+    uncommitted = new Transaction(commit, rowCounts.keySet(), plan, isRepair);
+    return uncommitted;
+  }
+
+  private Duration getTimeout() {
+    return Duration.ofMillis(coordinator.getTimeoutMillis());
   }
 
   @Override
   public void close() {
     canBeginTransaction = false;
+    if (uncommitted != null)
+      timeoutGuard.recordFailure(
+          uncommitted.commit.checkpoint(), uncommitted.measureWriteTime(), getTimeout());
+    uncommitted = null;
     writer.close();
     client.close();
   }
@@ -249,6 +270,9 @@ final class KafkaSinkSession implements SinkSession {
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
     private final Map<TopicPartition, Long> firstOffsets = new ConcurrentHashMap<>();
 
+    private final long beginNanos = System.nanoTime();
+    private @Nullable Duration writeTime;
+
     /** Counts the writes that are in progress or have failed, and the commit. */
     private final AtomicInteger incompleteCallCount = new AtomicInteger();
 
@@ -257,6 +281,11 @@ final class KafkaSinkSession implements SinkSession {
       this.plan = plan;
       this.isRepair = isRepair;
       unwrittenShards.addAll(shards);
+    }
+
+    /** Excludes the commit, which may wait for the transactions of other producers. */
+    Duration measureWriteTime() {
+      return writeTime == null ? Duration.ofNanos(System.nanoTime() - beginNanos) : writeTime;
     }
 
     @Override
@@ -313,6 +342,7 @@ final class KafkaSinkSession implements SinkSession {
 
     @Override
     public void commitTransaction() throws IOException {
+      writeTime = measureWriteTime();
       unwrittenShards.clear();
       if (incompleteCallCount.getAndIncrement() != 0) {
         throw new IOException(
@@ -350,6 +380,7 @@ final class KafkaSinkSession implements SinkSession {
       state =
           OutputState.createComplete(
               Math.max(state.endOffset(), recordOffset + OFFSETS_PER_COMMIT), entry);
+      uncommitted = null;
       canBeginTransaction = true;
     }
   }

@@ -104,6 +104,7 @@ final class TestOutput {
 
   /** Makes all later sessions share one sink, as those of a job on one worker do. */
   void keepSink() {
+    keptSink = null;
     keptSink = createSink();
   }
 

@@ -7,6 +7,7 @@ import static dev.weir.connectors.kafka.sink.TestOutput.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.ShardWriter;
@@ -298,6 +299,31 @@ abstract class TransactionScenarios {
       second.commitTransaction();
     }
     output.assertPublished(1, 2);
+  }
+
+  @Test
+  void haltsAtCheckpointThatKeepsExceedingTheTransactionTimeout() throws Exception {
+    TestOutput output = prepareOutput("direct");
+    output.flags.put("kafka-transaction-timeout", "1s");
+    output.keepSink();
+    for (int tryCount = 0; tryCount < 3; tryCount++) {
+      try (SinkSession session = output.openSession(1)) {
+        var _ = session.beginTransaction(createCommit(1), TestOutput.ROW_COUNTS);
+        Thread.sleep(1100);
+      }
+    }
+    try (SinkSession session = output.openSession(1)) {
+      assertThatThrownBy(() -> session.beginTransaction(createCommit(1), TestOutput.ROW_COUNTS))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContainingAll("checkpoint 1", "timeout of 1s", "--kafka-transaction-timeout");
+    }
+
+    output.flags.remove("kafka-transaction-timeout");
+    output.keepSink();
+    try (SinkSession session = output.openSession(2)) {
+      output.publishCheckpoint(session, 1);
+    }
+    output.assertPublished(1);
   }
 
   @ForBothWriters

@@ -5,6 +5,7 @@ import dev.weir.api.internal.ParameterLimit;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectAudit;
@@ -308,7 +309,8 @@ public final class AttemptController {
             nextCheckpoint++,
             record.checkpoints().getPublishedNumber(),
             isLast,
-            !saved.hasPendingKeys()));
+            !saved.hasPendingKeys(),
+            HeldRecords.listWatermarkLimits(saved.operators())));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }

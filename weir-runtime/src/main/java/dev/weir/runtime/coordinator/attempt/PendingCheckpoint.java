@@ -104,7 +104,7 @@ final class PendingCheckpoint {
         previous.shape(),
         previous.sources().stream().map(this::mergeSource).toList(),
         previous.operators().stream()
-            .map(operator -> mergeOperator(operator.name(), parallelism))
+            .map(operator -> mergeOperator(operator, parallelism))
             .toList(),
         acknowledgements.values().stream()
             .flatMap(acknowledgement -> acknowledgement.output().stream())
@@ -159,7 +159,8 @@ final class PendingCheckpoint {
     return new SourceSnapshot(previous.name(), partitions, previous.isTable());
   }
 
-  private OperatorSnapshot mergeOperator(String name, int parallelism) {
+  private OperatorSnapshot mergeOperator(OperatorSnapshot previous, int parallelism) {
+    String name = previous.name();
     List<OperatorSnapshot> parts =
         acknowledgements.values().stream()
             .flatMap(acknowledgement -> acknowledgement.operators().stream())
@@ -173,12 +174,16 @@ final class PendingCheckpoint {
     checkCount("snapshots of " + name, handles.size(), parallelism);
     long latestInputTime =
         parts.stream().mapToLong(OperatorSnapshot::getLatestInputTime).max().orElseThrow();
+    long watermark = parts.getFirst().watermark();
     return new OperatorSnapshot(
         name,
-        parts.getFirst().watermark(),
+        watermark,
         handles,
         latestInputTime,
-        parts.stream().flatMap(part -> part.getPendingKeys().stream()).toList());
+        parts.stream().flatMap(part -> part.getPendingKeys().stream()).toList(),
+        previous
+            .heldRecords()
+            .addCheckpoint(parts.stream().map(OperatorSnapshot::heldRecords).toList(), watermark));
   }
 
   private void checkCount(String subject, int count, int expectedCount) {
