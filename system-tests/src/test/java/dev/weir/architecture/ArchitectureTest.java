@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.time.Clock;
 import java.util.Set;
@@ -32,7 +33,8 @@ class ArchitectureTest {
   private static final String[] PROTOCOL_PACKAGES =
       expandPackages(
           "runtime.coordinator runtime.worker runtime.task runtime.exchange runtime.publish"
-              + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection runtime.operator runtime.staging");
+              + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection runtime.operator runtime.staging"
+              + " runtime.restore runtime.migration");
 
   private static final Set<String> NONDETERMINISTIC_METHODS =
       Set.of(
@@ -104,6 +106,24 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching("dev\\.weir\\.runtime\\.protocol\\.Command.*")
+        .check(CLASSES);
+  }
+
+  /** Each call to a store, an input or an output declares an {@link IOException}. */
+  @Test
+  void restorePlanningUsesNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(expandPackages("runtime.restore"))
+        .should()
+        .callMethodWhere(
+            describe(
+                "may block",
+                call -> call.getTarget().getThrowsClause().containsType(IOException.class)))
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            expandPackages("runtime.platform runtime.worker runtime.migration state.storage"))
         .check(CLASSES);
   }
 

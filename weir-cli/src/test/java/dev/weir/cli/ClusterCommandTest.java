@@ -39,6 +39,8 @@ class ClusterCommandTest extends ProcessTest {
 
     weir.runCommand("cancel counting --cluster cluster");
     weir.tryCommand("resume counting --cluster cluster --label second").assertFailure(3, "label");
+    weir.tryCommand("resume counting --cluster cluster --drop-saved counter")
+        .assertFailure(3, "still has");
     weir.runCommand("resume counting --cluster cluster");
     waitForProgress(output);
     savepoint = weir.readJson("stop counting --cluster cluster").get("savepoint").asLong();

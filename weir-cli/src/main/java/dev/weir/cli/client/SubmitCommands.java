@@ -135,7 +135,8 @@ public final class SubmitCommands {
       String jobName = Objects.requireNonNullElse(name, job);
       JobDefinition definition = options.captureDefinition(job, jar);
       JobSettings settings = options.overrideSettings(getDefaults(client.getStatus(), jobName));
-      return new JobSubmission(jobName, definition, settings, false, parseOrigin());
+      return new JobSubmission(jobName, definition, settings, false, parseOrigin())
+          .withDroppedNames(options.getDroppedNames());
     }
 
     @Override
@@ -248,7 +249,8 @@ public final class SubmitCommands {
           isUpgrade,
           null,
           stored == null ? null : stored.digest(),
-          null);
+          null,
+          options.getDroppedNames());
     }
 
     /** The job resolves all paths against one directory, which the kept flags fix. */

@@ -80,6 +80,13 @@ public final class JobOptions {
           "What to do with records at which the job halts: PARTITION:OFFSET, or FROM..TO for a range of clock values in all partitions. RECORDS=unset removes a saved decision. May be repeated.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
+  @Option(
+      names = "--drop-saved",
+      paramLabel = "NAME",
+      description =
+          "Discard a saved source, function or FUNCTION/STATE that the job no longer has. May be repeated.")
+  private List<String> droppedNames = new ArrayList<>();
+
   private final List<String> jobArguments = new ArrayList<>();
   private final SubmittedFiles files = new SubmittedFiles();
 
@@ -110,6 +117,10 @@ public final class JobOptions {
 
   public Optional<JobJar> readJar() {
     return Optional.ofNullable(jarFile).map(JobJar::readJar);
+  }
+
+  public List<String> getDroppedNames() {
+    return droppedNames;
   }
 
   public SubmittedFiles getFiles() {

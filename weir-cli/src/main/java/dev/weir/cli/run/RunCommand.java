@@ -116,7 +116,8 @@ public final class RunCommand implements Callable<Integer> {
       try {
         runJob(
             engine.getControl(),
-            new JobSubmission(jobType, definition, settings, isUpgrade, origin),
+            new JobSubmission(jobType, definition, settings, isUpgrade, origin)
+                .withDroppedNames(options.getDroppedNames()),
             terminationSavepoint);
       } finally {
         engine.collectDefinitions();

@@ -82,7 +82,8 @@ final class RequestIdRoutesTest {
             false,
             null,
             null,
-            new JobSubmission.Stored("digest", origin));
+            new JobSubmission.Stored("digest", origin),
+            List.of());
 
     runClient(
         client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));

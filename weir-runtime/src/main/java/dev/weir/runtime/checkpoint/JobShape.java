@@ -35,6 +35,20 @@ public record JobShape(
     @Nullable Map<String, StreamKey> streamKeys,
     Map<String, Integer> shardCounts,
     @Nullable Map<String, Boolean> clockJumpDecisions) {
+  public JobShape withShardCounts(Map<String, Integer> newShardCounts) {
+    return new JobShape(
+        jobType,
+        parameters,
+        parameterTexts,
+        graph,
+        operators,
+        sinkType,
+        streamColumns,
+        streamKeys,
+        newShardCounts,
+        clockJumpDecisions);
+  }
+
   /**
    * The upsert key or the order column of an output stream.
    *

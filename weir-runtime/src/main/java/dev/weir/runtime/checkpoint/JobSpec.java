@@ -37,11 +37,13 @@ public record JobSpec(
    * What the job is to run, once a worker has checked it.
    *
    * @param startPoint null unless a new job starts with existing state
+   * @param droppedNames as in {@link dev.weir.runtime.control.JobSubmission}
    */
   public record Target(
       JobRecord.Configuration configuration,
       boolean allowsNewParameters,
-      @Nullable StartPoint startPoint) {}
+      @Nullable StartPoint startPoint,
+      List<String> droppedNames) {}
 
   /**
    * The end of a command.

@@ -2,6 +2,8 @@ package dev.weir.runtime.control;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.api.ConfigurationException;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseDigest the {@link Stored#digest} of the submission from which this one is derived, or
  *     null if this one replaces any submission
  * @param stored set only in the leader's response; ignored in a request
+ * @param droppedNames the saved sources, functions and states, as {@code FUNCTION/STATE}, that the
+ *     definition may lack
  */
 public record JobSubmission(
     String name,
@@ -22,7 +26,8 @@ public record JobSubmission(
     boolean isUpgrade,
     @Nullable SavepointOrigin origin,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String baseDigest,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stored stored) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stored stored,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedNames) {
   /** The refusal of a submission whose {@code baseDigest} is outdated. */
   public static final String CONFLICT_MESSAGE =
       "Another request has changed the job since its submission was read; repeat the change";
@@ -44,10 +49,16 @@ public record JobSubmission(
       JobSettings settings,
       boolean isUpgrade,
       @Nullable SavepointOrigin origin) {
-    this(name, definition, settings, isUpgrade, origin, null, null);
+    this(name, definition, settings, isUpgrade, origin, null, null, List.of());
+  }
+
+  public JobSubmission withDroppedNames(List<String> names) {
+    return new JobSubmission(
+        name, definition, settings, isUpgrade, origin, baseDigest, stored, names);
   }
 
   public JobSubmission {
+    droppedNames = List.copyOf(Objects.requireNonNullElse(droppedNames, List.of()));
     if (!isValidName(name)) {
       throw new ConfigurationException(
           "Invalid job name: expected 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or digit");

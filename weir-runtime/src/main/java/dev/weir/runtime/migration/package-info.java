@@ -1,6 +1,6 @@
 /**
- * Converts the JSON of documents that earlier releases have stored, once, when they are loaded. No
- * other package knows an earlier version.
+ * Converts what earlier releases have stored, when it is loaded. What a document lacks may have to
+ * be read from state roots, the input, or the job's previous code.
  */
 @NullMarked
 package dev.weir.runtime.migration;

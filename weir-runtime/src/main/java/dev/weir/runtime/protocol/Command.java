@@ -47,6 +47,7 @@ public sealed interface Command {
       JobRecord.Configuration configuration,
       boolean isSubmission,
       boolean allowsNewParameters,
+      List<String> droppedNames,
       @Nullable StartPoint origin,
       @Nullable CheckpointManifest trialManifest)
       implements Command {}

@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.migration.ClockMigration;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;

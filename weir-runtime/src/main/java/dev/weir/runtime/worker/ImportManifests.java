@@ -2,7 +2,6 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
-import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
@@ -14,6 +13,9 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.restore.StateCodecs;
+import dev.weir.runtime.restore.StateDeclarations;
+import dev.weir.runtime.restore.TableUpgrade;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.snapshot.StateDescriptor;
 import java.util.ArrayList;
@@ -30,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * fits a new job to. A table has no partitions in it, so the job reads it from its start.
  */
 public final class ImportManifests {
-  /** {@code mapKeyCodec} is null unless the state is a map. */
-  public record StateCodecs(@Nullable Codec<?> mapKeyCodec, Codec<?> valueCodec) {}
-
   private ImportManifests() {}
 
   /** Gives each stream one partition at {@code watermark}, which the job's real partitions join. */

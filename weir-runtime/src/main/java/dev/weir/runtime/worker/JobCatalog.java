@@ -8,6 +8,7 @@ import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobLoader;
 import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.restore.JobVersion;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -45,6 +46,10 @@ final class JobCatalog {
       Map<String, String> refusalsOfNewValues,
       ClassLoader classLoader,
       Map<Integer, Long> windowBytesByStage) {
+    JobVersion getVersion() {
+      return new JobVersion(jobType, plan, parameters, parameterTexts, refusalsOfNewValues);
+    }
+
     LoadedJob withPlan(ExecutionPlan newPlan) {
       return new LoadedJob(
           jobType,

@@ -1,21 +1,16 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.graph.JobGraph;
-import dev.weir.api.graph.KeyedNode;
-import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
-import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
-import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StartPoint;
@@ -24,13 +19,22 @@ import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.migration.ClockMigration;
+import dev.weir.runtime.migration.ShapeMigration;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.runtime.restore.DecisionCheck;
+import dev.weir.runtime.restore.DefinitionCheck;
+import dev.weir.runtime.restore.JobVersion;
+import dev.weir.runtime.restore.RestorePlan;
+import dev.weir.runtime.restore.RestorePlanner;
+import dev.weir.runtime.restore.RestoreSpec;
+import dev.weir.runtime.restore.RestoreSpec.SourceStart;
+import dev.weir.runtime.restore.StreamUpgrade;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
-import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -43,15 +47,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks that a job's code, state, input and output belong together, and then stores the manifest
- * that the job starts from. Blocks. Until all checks have passed, it changes nothing.
+ * Gathers what {@link RestorePlanner} needs from the store, the input and the output, and stores
+ * its plan as the manifest that the job starts from. Blocks. Until all checks have passed, it
+ * changes nothing.
  *
  * <p>Invariant: a version is checked against the last checkpoint that tasks have taken. A version
  * that has taken none leaves only the start positions of the partitions that it has added, so the
@@ -176,52 +182,12 @@ final class JobPreparer {
   }
 
   private CheckpointRef createRestorePoint() throws IOException {
+    CheckpointManifest migrated = migrateAndCheckDefinition();
+    RestorePlan plan = planRestore(migrated);
+    for (Map.Entry<String, JobShape.OperatorShape> function : plan.shape().operators().entrySet())
+      MessageCodec.checkPart("The function " + function.getKey(), function.getValue());
     CheckpointLog log = command.job().checkpoints();
     StartPoint origin = command.origin();
-    if (restorePoint != null) checkDefinition(restorePoint.shape());
-    Map<String, JobShape.OperatorShape> savedShapes = readSavedShapes();
-    SortedMap<String, StateDeclarations> functions = new TreeMap<>();
-    for (Node node : job.plan().getGraph().nodes()) {
-      if (node instanceof KeyedNode<?, ?, ?> keyed)
-        functions.put(
-            node.name(),
-            StateDeclarations.collectDeclarations(keyed, savedShapes.get(node.name())));
-    }
-    if (saved != null) checkCompatibility(saved, savedShapes, functions);
-    checkNewParameters();
-    Map<String, JobShape.StreamKey> savedKeys = readSavedKeys();
-    Map<String, JobShape.StreamKey> streamKeys = continueStreams(savedKeys);
-    ClockMigration migration = new ClockMigration(job.plan(), platform.scheduler());
-    SavedClocks clocks = new SavedClocks(job.plan(), migrateClocks(migration), isInputReplaced());
-    List<SourceSnapshot> sources = new ArrayList<>();
-    for (SourceNode<?> node : job.plan().listSources())
-      sources.add(callServer(() -> discoverPartitions(node, clocks)));
-    checkInputSize(sources);
-    checkNewRejections(sources, migration);
-    checkRetainedDecisions(sources);
-    EventTimeUpgrade upgrade = new EventTimeUpgrade(job.plan(), clocks, sources);
-    List<OperatorSnapshot> operators = new ArrayList<>();
-    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
-    for (Map.Entry<String, StateDeclarations> function : functions.entrySet()) {
-      String name = function.getKey();
-      OperatorSnapshot operator = upgrade.continueFunction(name);
-      Map<String, JobShape.Expiry> expiries = collectExpiries(savedShapes.get(name));
-      operators.add(operator);
-      JobShape.OperatorShape shape =
-          function
-              .getValue()
-              .describeShape(
-                  (state, retentionMillis) ->
-                      upgrade.continueTimeMap(
-                          operator,
-                          state,
-                          expiries.getOrDefault(
-                              state,
-                              new JobShape.Expiry(retentionMillis, StateDescriptor.NOT_EXPIRED)),
-                          retentionMillis));
-      MessageCodec.checkPart("The function " + name, shape);
-      shapes.put(name, TableUpgrade.continueFunction(saved, name, shape));
-    }
     Sink sink = job.plan().getGraph().sink();
 
     Optional<CommitRecord> lastCommit = callServer(sink::readLastCommit);
@@ -238,28 +204,17 @@ final class JobPreparer {
 
     Map<String, Integer> shardCounts =
         command.isSubmission()
-            ? callServer(() -> prepareStreams(sink, savedKeys))
+            ? callServer(() -> prepareStreams(sink, migrated))
             : Objects.requireNonNull(restorePoint).shape().shardCounts();
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
-    if (origin != null) operators = copyState(operators, origin);
     CheckpointManifest manifest =
         new CheckpointManifest(
             command.job().id(),
             checkpoint,
             savedRef == null ? null : savedRef.checkpointId(),
-            new JobShape(
-                job.jobType(),
-                job.parameters(),
-                job.parameterTexts(),
-                job.plan().describeNodes(),
-                shapes,
-                sink.getClass().getName(),
-                StreamUpgrade.describeColumns(job.plan().getGraph()),
-                streamKeys,
-                shardCounts,
-                new TreeMap<>(command.configuration().settings().clockJumpDecisions())),
-            upgrade.listSources(),
-            operators,
+            plan.shape().withShardCounts(shardCounts),
+            plan.sources(),
+            origin == null ? plan.operators() : copyState(plan.operators(), origin),
             List.of(),
             startPositions.listReplacedSources());
     MessageCodec.checkPart("The job", manifest.shape());
@@ -272,12 +227,85 @@ final class JobPreparer {
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
   }
 
-  private @Nullable CheckpointManifest migrateClocks(ClockMigration migration) throws IOException {
-    CheckpointManifest manifest = saved;
-    if (manifest == null) return null;
-    ClockJumpDecisions decisions =
-        new ClockJumpDecisions(command.configuration().settings().clockJumpDecisions());
-    return callServer(() -> migration.migrateManifest(manifest, decisions, !isInputReplaced()));
+  /** Returns {@link #saved} with a shape of the current format. */
+  private @Nullable CheckpointManifest migrateAndCheckDefinition() throws IOException {
+    if (restorePoint == null) return null;
+    JobVersion version = job.getVersion();
+    if (!command.isSubmission())
+      DefinitionCheck.checkSameJob(restorePoint.shape(), version, workerName);
+    ShapeMigration migration = new ShapeMigration(version, this::loadPreviousVersion);
+    JobShape current = migration.migrateManifest(restorePoint, null, null).shape();
+    CheckpointManifest migrated =
+        saved == null
+            ? null
+            : migration.migrateManifest(saved, isTrial() ? null : savedObjects, current);
+    if (!command.allowsNewParameters())
+      DefinitionCheck.checkSameParameters(
+          current, migrated == null ? null : migrated.shape(), version);
+    return migrated;
+  }
+
+  private RestorePlan planRestore(@Nullable CheckpointManifest migrated) throws IOException {
+    RestoreSpec spec = createSpec();
+    RestorePlanner.checkRestore(migrated, spec);
+    ClockMigration clocks = new ClockMigration(job.plan(), platform.scheduler());
+    ClockJumpDecisions decisions = new ClockJumpDecisions(spec.clockJumpDecisions());
+    CheckpointManifest checkpoint =
+        migrated == null
+            ? null
+            : callServer(() -> clocks.migrateManifest(migrated, decisions, !isInputReplaced()));
+    Map<String, SourceStart> starts = new HashMap<>();
+    for (SourceNode<?> node : job.plan().listSources()) {
+      SourceSnapshot savedSource =
+          RestorePlanner.findContinuedSource(checkpoint, spec, node).orElse(null);
+      starts.put(node.name(), callServer(() -> discoverPositions(node, savedSource)));
+    }
+    RestorePlan plan = RestorePlanner.planRestore(checkpoint, spec.withStarts(starts));
+    checkInputSize(plan.sources());
+    findEarlierDecisions()
+        .ifPresent(
+            earlier ->
+                DecisionCheck.checkNewRejections(
+                    earlier, spec.clockJumpDecisions(), plan.sources(), clocks::hasUsedDecision));
+    checkRetainedDecisions(plan.sources());
+    return plan;
+  }
+
+  private RestoreSpec createSpec() {
+    // A version that is prepared again need not repeat what it has dropped since the checkpoint.
+    Set<String> droppedNames = new TreeSet<>(listNames(isSameDefinition() ? saved : null));
+    droppedNames.removeAll(listNames(restorePoint));
+    droppedNames.addAll(command.droppedNames());
+    boolean isStaged = !isTrial() && !command.job().checkpoints().unpublished().isEmpty();
+    RestoreSpec.Output output = isStaged ? RestoreSpec.Output.STAGED : RestoreSpec.Output.PUBLISHED;
+    return new RestoreSpec(
+        job.getVersion(),
+        command.configuration().settings().clockJumpDecisions(),
+        droppedNames,
+        command.origin() == null ? output : RestoreSpec.Output.NEW,
+        isInputReplaced(),
+        command.job().goal().state() == JobState.FINISHED,
+        Map.of());
+  }
+
+  /** Returns the sources, functions and states, as {@code --drop-saved} names them. */
+  private static Set<String> listNames(@Nullable CheckpointManifest manifest) {
+    Set<String> names = new TreeSet<>();
+    if (manifest == null) return names;
+    manifest.sources().forEach(source -> names.add(source.name()));
+    manifest
+        .shape()
+        .operators()
+        .forEach(
+            (function, shape) -> {
+              names.add(function);
+              shape
+                  .collectSchemas()
+                  .valueSchemas()
+                  .keySet()
+                  .forEach(state -> names.add(function + "/" + state));
+            });
+    return names;
   }
 
   private boolean isInputReplaced() {
@@ -289,16 +317,17 @@ final class JobPreparer {
   }
 
   /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
-  private Map<String, Integer> prepareStreams(Sink sink, Map<String, JobShape.StreamKey> savedKeys)
+  private Map<String, Integer> prepareStreams(Sink sink, @Nullable CheckpointManifest migrated)
       throws IOException {
     List<OutputSchema<?>> streams = job.plan().getGraph().getOutputSchemas();
-    if (saved != null && command.origin() == null)
-      sink.checkSavedStreams(streams, StreamUpgrade.listUpsertKeys(saved.shape(), savedKeys));
+    if (migrated != null && command.origin() == null)
+      sink.checkSavedStreams(streams, StreamUpgrade.listUpsertKeys(migrated.shape()));
     Map<String, Integer> shardCounts =
         new TreeMap<>(
             sink.prepareStreams(streams, command.configuration().settings().parallelism()));
-    if (saved == null || command.origin() != null || !sink.isOrderedPerShard()) return shardCounts;
-    Map<String, Integer> keptCounts = new TreeMap<>(saved.shape().shardCounts());
+    if (migrated == null || command.origin() != null || !sink.isOrderedPerShard())
+      return shardCounts;
+    Map<String, Integer> keptCounts = new TreeMap<>(migrated.shape().shardCounts());
     streams.stream()
         .filter(stream -> stream.keyColumns().isEmpty())
         .forEach(stream -> keptCounts.remove(stream.name()));
@@ -330,149 +359,28 @@ final class JobPreparer {
         : RetryingObjectStore.callThroughOutage(platform.scheduler(), call);
   }
 
-  private void checkCompatibility(
-      CheckpointManifest saved,
-      Map<String, JobShape.OperatorShape> savedShapes,
-      Map<String, StateDeclarations> functions) {
-    savedShapes.forEach(
-        (name, operator) -> {
-          StateDeclarations declarations = functions.get(name);
-          if (declarations == null && TableUpgrade.isTableFunction(saved, name)) return;
-          if (declarations == null)
-            throw new ConfigurationException(
-                "The job no longer has the function %s, whose saved state would be lost"
-                    .formatted(name));
-          declarations.checkCompatibility(operator);
-        });
-    TableUpgrade.checkSources(saved, job.plan().listSources());
-    for (SourceSnapshot source : saved.sources()) {
-      if (!source.isTable()
-          && !source.hasReadNothing()
-          && job.plan().listSources().stream()
-              .noneMatch(node -> node.name().equals(source.name()))) {
-        throw new ConfigurationException(
-            "The job no longer has the source %s, whose saved positions would be lost"
-                .formatted(source.name()));
-      }
-    }
-    String firstSourceName = saved.sources().getFirst().name();
-    if (!job.plan().listSources().getFirst().name().equals(firstSourceName)) {
-      throw new ConfigurationException(
-          "The source %s must remain the first, because commit records and --on-clock-jump name its partitions by number alone. Call readSource for it before any other."
-              .formatted(firstSourceName));
-    }
-  }
-
-  private void checkNewParameters() {
-    Map<String, String> savedValues = saved == null ? Map.of() : saved.shape().parameters();
-    job.refusalsOfNewValues()
-        .forEach(
-            (name, message) -> {
-              if (!Objects.equals(job.parameters().get(name), savedValues.get(name)))
-                throw new ConfigurationException(message);
-            });
-  }
-
-  private Map<String, JobShape.StreamKey> readSavedKeys() throws IOException {
-    if (saved == null || command.origin() != null) return Map.of();
-    Map<String, JobShape.StreamKey> savedKeys = saved.shape().streamKeys();
-    return savedKeys != null
-        ? savedKeys
-        : StreamUpgrade.describeKeys(loadPreviousJob().orElse(job).plan().getGraph());
-  }
-
-  /** Checks the output streams against the saved ones, and returns the keys to save. */
-  private Map<String, JobShape.StreamKey> continueStreams(
-      Map<String, JobShape.StreamKey> savedKeys) {
-    JobGraph graph = job.plan().getGraph();
-    if (saved == null || command.origin() != null) return StreamUpgrade.describeKeys(graph);
-    boolean hasStagedOutput = !isTrial() && !command.job().checkpoints().unpublished().isEmpty();
-    if (hasStagedOutput) StreamUpgrade.checkStagedOutput(saved.shape(), savedKeys, graph);
-    return StreamUpgrade.continueKeys(savedKeys, graph);
-  }
-
   /**
-   * Before manifest version 5, only the job's code has its stream keys and parameter texts. The
-   * result is empty if that code cannot be loaded, so that only a new version can continue the job.
+   * The result is empty if that code cannot be loaded, so that a new version can continue the job.
    */
-  private Optional<JobCatalog.LoadedJob> loadPreviousJob() throws IOException {
-    if (isSameDefinition()) return Optional.of(job);
+  private Optional<JobVersion> loadPreviousVersion() throws IOException {
+    JobRecord.Configuration previous = command.job().configuration();
+    if (previous == null) return Optional.empty();
     try {
-      return Optional.of(loadJob(Objects.requireNonNull(command.job().configuration())));
+      return Optional.of((isSameDefinition() ? job : loadJob(previous)).getVersion());
     } catch (RuntimeException | ObjectNotFoundException | CorruptObjectException failure) {
       LOG.warn("Cannot load the previous version of job {}", command.job().name(), failure);
       return Optional.empty();
     }
   }
 
-  private void checkDefinition(JobShape shape) throws IOException {
-    if (!command.isSubmission()) DefinitionCheck.checkSameJob(shape, job, workerName);
-    if (command.allowsNewParameters()) return;
-    if (!shape.jobType().equals(job.jobType())) {
-      throw new ConfigurationException(
-          "The saved state belongs to the job %s, not %s"
-              .formatted(shape.jobType(), job.jobType()));
-    }
-    Map<String, String> savedTexts = shape.parameterTexts();
-    if (savedTexts == null)
-      savedTexts = loadPreviousJob().map(JobCatalog.LoadedJob::parameterTexts).orElse(null);
-    Optional<String> change = DefinitionCheck.findChangedParameter(shape, savedTexts, job);
-    if (change.isEmpty()) return;
-    // The parameters may return to those of the last checkpoint. If it has no texts, those of the
-    // restore point stand in: they differ only if this checkpoint has allowed new parameters.
-    if (saved != null) {
-      Map<String, String> texts = saved.shape().parameterTexts();
-      if (DefinitionCheck.findChangedParameter(
-              saved.shape(), texts == null ? savedTexts : texts, job)
-          .isEmpty()) return;
-    }
-    throw new ConfigurationException(
-        change.get()
-            + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");
-  }
-
-  /** Returns the saved partitions and the new ones, whose watermark starts at the job watermark. */
-  private SourceSnapshot discoverPartitions(SourceNode<?> node, SavedClocks clocks)
-      throws IOException {
-    // A table's saved rows belong to its saved positions.
-    SourceSnapshot savedSource =
-        clocks.findSource(node).filter(_ -> node.isTable() || !isInputReplaced()).orElse(null);
-    List<PartitionState> partitions =
-        new ArrayList<>(savedSource == null ? List.of() : savedSource.partitions());
-    StartPositions.Discovery discovery = discoverPositions(node, savedSource);
-    List<PartitionPosition> positions = discovery.positions();
-    if (!discovery.continuesSaved()) partitions.clear();
-    if (positions.isEmpty())
-      throw new ConfigurationException(
-          "The input " + node.source().describeLocation() + " has no partitions");
-    for (int partition = partitions.size(); partition < positions.size(); partition++) {
-      if (positions.get(partition).partition() != partition) {
-        throw new ConfigurationException(
-            "The source %s returned partition %d at index %d"
-                .formatted(node.name(), positions.get(partition).partition(), partition));
-      }
-      PartitionState added = clocks.createPartition(node, positions.get(partition));
-      if (added.watermark() == Long.MAX_VALUE
-          || (savedSource == null
-              && !node.isTable()
-              && command.job().goal().state() == JobState.FINISHED)) {
-        throw new ConfigurationException(
-            "The job has read its input to the end, so it cannot be extended with "
-                + node.source().describeLocation());
-      }
-      partitions.add(added);
-    }
-    return new SourceSnapshot(node.name(), partitions, node.isTable());
-  }
-
   /** A running job keeps the partitions of a bounded source, as it does in a recovery. */
-  private StartPositions.Discovery discoverPositions(
-      SourceNode<?> node, @Nullable SourceSnapshot savedSource) throws IOException {
+  private SourceStart discoverPositions(SourceNode<?> node, @Nullable SourceSnapshot savedSource)
+      throws IOException {
     if (!command.isSubmission() && node.source().isBounded())
       return startPositions.continuePrevious(node, savedSource);
     if (node.isTable())
-      return new StartPositions.Discovery(
-          TableUpgrade.discoverPartitions(
+      return new SourceStart(
+          StartPositions.listPartitions(
               node, savedSource == null ? List.of() : savedSource.listPositions()),
           true);
     boolean isFirst = node.name().equals(job.plan().listSources().getFirst().name());
@@ -480,71 +388,21 @@ final class JobPreparer {
   }
 
   private Optional<String> findPreviousLocation(String sourceName) throws IOException {
-    if (command.job().configuration() == null || command.origin() != null) return Optional.empty();
-    return loadPreviousJob().stream()
+    return loadPreviousVersion().stream()
         .flatMap(previous -> previous.plan().listSources().stream())
         .filter(previous -> previous.name().equals(sourceName))
         .map(previous -> previous.source().describeLocation())
         .findFirst();
   }
 
-  /**
-   * Returns the shapes of the saved functions. A trial reads no state root, because the running job
-   * deletes them; its checks are repeated at the savepoint.
-   */
-  private Map<String, JobShape.OperatorShape> readSavedShapes() throws IOException {
-    if (saved == null) return Map.of();
-    return isTrial() ? saved.shape().operators() : LegacyShapes.completeShapes(saved, savedObjects);
-  }
-
-  /** Returns the expiry of each saved time map. */
-  private static Map<String, JobShape.Expiry> collectExpiries(
-      JobShape.@Nullable OperatorShape shape) {
-    Map<String, JobShape.Expiry> expiries = new HashMap<>();
-    if (shape == null) return expiries;
-    shape
-        .states()
-        .forEach(
-            (name, state) -> {
-              if (state.expiry() != null) expiries.put(name, state.expiry());
-            });
-    return expiries;
-  }
-
-  /**
-   * Refuses to add a rejection of a record that was already read, since it would have no effect.
-   */
-  private void checkNewRejections(List<SourceSnapshot> sources, ClockMigration migration) {
-    JobRecord.Configuration previous = command.job().configuration();
-    StartPoint origin = command.origin();
-    Map<String, Boolean> earlier;
-    if (origin != null && !origin.isInputReplaced()) {
-      earlier =
+  /** Returns the decisions with which the input has been read, if it has been. */
+  private Optional<Map<String, Boolean>> findEarlierDecisions() {
+    if (command.origin() != null && !isInputReplaced())
+      return Optional.of(
           Objects.requireNonNullElse(
-              Objects.requireNonNull(saved).shape().clockJumpDecisions(), Map.of());
-    } else if (previous != null) {
-      earlier = previous.settings().clockJumpDecisions();
-    } else {
-      return;
-    }
-    Map<String, Boolean> added =
-        new TreeMap<>(command.configuration().settings().clockJumpDecisions());
-    added.entrySet().removeAll(earlier.entrySet());
-    added.values().removeIf(isAccepted -> isAccepted);
-    ClockJumpDecisions rejections = new ClockJumpDecisions(added);
-    for (int index = 0; index < sources.size(); index++) {
-      for (PartitionPosition position : sources.get(index).listPositions()) {
-        String partition =
-            PartitionState.formatName(index, sources.get(index).name(), position.partition());
-        for (long offset :
-            rejections.getRecordDecisions(partition).headMap(position.offset()).keySet()) {
-          if (migration.hasUsedDecision(partition, offset)) continue;
-          throw new ConfigurationException(
-              "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint. Omit the decision if the job had it when it read the record."
-                  .formatted(partition, offset, position.offset()));
-        }
-      }
-    }
+              Objects.requireNonNull(saved).shape().clockJumpDecisions(), Map.of()));
+    return Optional.ofNullable(command.job().configuration())
+        .map(previous -> previous.settings().clockJumpDecisions());
   }
 
   /** A decision names an offset, which at another location is that of another record. */

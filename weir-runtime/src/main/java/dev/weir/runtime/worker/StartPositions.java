@@ -7,6 +7,8 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.ReplacedSource;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.restore.RestoreSpec.SourceStart;
+import dev.weir.runtime.task.table.TableAdvice;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,9 +34,6 @@ final class StartPositions {
   interface LocationLookup {
     Optional<String> findLocation(String sourceName) throws IOException;
   }
-
-  /** {@code continuesSaved} is whether {@code positions} extend those of the last checkpoint. */
-  record Discovery(List<PartitionPosition> positions, boolean continuesSaved) {}
 
   /** The latest first. No list of positions begins with another of the same source. */
   private final List<ReplacedSource> candidates = new ArrayList<>();
@@ -99,8 +98,8 @@ final class StartPositions {
    * @param saved the source in the last checkpoint; if it has read a record, it must continue
    * @param isFirst whether it is the job's first source, whose location cannot change
    */
-  Discovery discoverPartitions(SourceNode<?> node, @Nullable SourceSnapshot saved, boolean isFirst)
-      throws IOException {
+  SourceStart discoverPartitions(
+      SourceNode<?> node, @Nullable SourceSnapshot saved, boolean isFirst) throws IOException {
     String location = node.source().describeLocation();
     List<PartitionPosition> savedPositions = saved == null ? List.of() : saved.listPositions();
     boolean isUnread = saved == null || saved.hasReadNothing();
@@ -116,15 +115,13 @@ final class StartPositions {
                 Comparator.comparing((ReplacedSource offer) -> !location.equals(offer.location()))
                     .thenComparing(offer -> !startsWith(offer.positions(), savedPositions)))
             .toList();
-    if (offers.isEmpty())
-      return new Discovery(TableUpgrade.discoverPartitions(node, savedPositions), true);
+    if (offers.isEmpty()) return new SourceStart(listPartitions(node, savedPositions), true);
     RuntimeException bindingRefusal = null;
     for (ReplacedSource offer : offers) {
       try {
-        List<PartitionPosition> positions =
-            TableUpgrade.discoverPartitions(node, offer.positions());
+        List<PartitionPosition> positions = listPartitions(node, offer.positions());
         selectCandidate(offer);
-        return new Discovery(positions, startsWith(offer.positions(), savedPositions));
+        return new SourceStart(positions, startsWith(offer.positions(), savedPositions));
       } catch (JobHaltedException | ConfigurationException refusal) {
         if (!isUnread) throw refusal;
         String offerLocation = findLocation(offer);
@@ -134,11 +131,11 @@ final class StartPositions {
       }
     }
     if (bindingRefusal != null) throw bindingRefusal;
-    return new Discovery(TableUpgrade.discoverPartitions(node, List.of()), false);
+    return new SourceStart(listPartitions(node, List.of()), false);
   }
 
   /** Continues the positions of the previous configuration, and does not call the source. */
-  Discovery continuePrevious(SourceNode<?> node, @Nullable SourceSnapshot saved) {
+  SourceStart continuePrevious(SourceNode<?> node, @Nullable SourceSnapshot saved) {
     List<PartitionPosition> positions =
         previousSources.stream()
             .filter(source -> source.name().equals(node.name()))
@@ -149,7 +146,19 @@ final class StartPositions {
         .filter(candidate -> !node.isTable() && candidate.name().equals(node.name()))
         .findFirst()
         .ifPresent(this::selectCandidate);
-    return new Discovery(positions, saved == null || startsWith(positions, saved.listPositions()));
+    return new SourceStart(
+        positions, saved == null || startsWith(positions, saved.listPositions()));
+  }
+
+  /** Returns the partitions of {@code node}, or halts with the advice for its kind. */
+  static List<PartitionPosition> listPartitions(
+      SourceNode<?> node, List<PartitionPosition> savedPositions) throws IOException {
+    try {
+      return node.source().discoverPartitions(savedPositions);
+    } catch (JobHaltedException | ConfigurationException exception) {
+      if (!node.isTable()) throw exception;
+      throw TableAdvice.replaceAdvice(node.name(), exception);
+    }
   }
 
   private void selectCandidate(ReplacedSource candidate) {

@@ -15,6 +15,7 @@ import dev.weir.runtime.exchange.Exchange;
 import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.FrameCodec;
+import dev.weir.runtime.migration.ClockMigration;
 import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.AttemptId;
@@ -29,6 +30,7 @@ import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.runtime.publish.OutputSender;
 import dev.weir.runtime.publish.SinkPublisher;
 import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.restore.DefinitionCheck;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
@@ -176,7 +178,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     return JobScheduler.callWithClassLoader(
         job.classLoader(),
         () -> {
-          DefinitionCheck.checkSameJob(deployment.shape(), job, context.settings().name());
+          DefinitionCheck.checkSameJob(
+              deployment.shape(), job.getVersion(), context.settings().name());
           return job.withPlan(
               job.plan()
                   .orderSources(deployment.sources())
@@ -371,7 +374,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     loop.runBlocking(
         () ->
             !node.source().isBounded()
-                && TableUpgrade.discoverPartitions(node, positions).size() > positions.size(),
+                && StartPositions.listPartitions(node, positions).size() > positions.size(),
         hasGrown -> {
           sourcesUnderCheck.remove(node.name());
           inputCheckOutagesBySource.remove(node.name());

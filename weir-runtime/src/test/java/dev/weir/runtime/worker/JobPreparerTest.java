@@ -426,6 +426,7 @@ final class JobPreparerTest {
             storeConfiguration(flags),
             isSubmission,
             allowsNewParameters || trialManifest != null,
+            List.of(),
             null,
             trialManifest);
     JobCatalog catalog =

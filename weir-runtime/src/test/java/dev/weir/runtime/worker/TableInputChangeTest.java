@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 class TableInputChangeTest {
   @Test
   void advisesNewNameOnlyForTable() {
-    assertThatThrownBy(() -> TableUpgrade.discoverPartitions(createNode(true), List.of()))
+    assertThatThrownBy(() -> StartPositions.listPartitions(createNode(true), List.of()))
         .hasMessageContaining("has changed; give the table prices a new name")
         .hasMessageNotContaining("new job");
-    assertThatThrownBy(() -> TableUpgrade.discoverPartitions(createNode(false), List.of()))
+    assertThatThrownBy(() -> StartPositions.listPartitions(createNode(false), List.of()))
         .hasMessageEndingWith("start a new job");
   }
 

@@ -9,6 +9,7 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.Source;
+import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.ClusterControl;
@@ -38,7 +39,8 @@ import java.util.stream.LongStream;
 
 /**
  * A cluster with one worker, whose jobs count numbers by key. No checker observes its stores, so a
- * test may damage them. The job flags {@code output} and {@code second-input} name connectors.
+ * test may damage them. The job flags {@code output} and {@code second-input} name connectors, and
+ * {@code second-function} counts the second input too. {@code second-state} adds an unused state.
  */
 final class CountingCluster implements AutoCloseable {
   static final String JOB_NAME = "counts";
@@ -119,6 +121,7 @@ final class CountingCluster implements AutoCloseable {
   }
 
   private Pipeline buildPipeline(JobArguments arguments) {
+    boolean hasSecondState = arguments.getSetting("second-state", "false", Boolean::parseBoolean);
     Pipeline pipeline =
         new Pipeline(sinksByName.get(arguments.getSetting("output", "main", name -> name)));
     pipeline
@@ -128,6 +131,7 @@ final class CountingCluster implements AutoCloseable {
             "counter",
             registry -> {
               ValueState<Long> countState = registry.declareValueState("count", Codecs.LONG);
+              if (hasSecondState) registry.declareValueState("second", Codecs.LONG);
               return (KeyedFunction<Long, Long, Row>)
                   (number, context) -> {
                     for (int index = 0; index < burstRowCount; index++)
@@ -140,12 +144,23 @@ final class CountingCluster implements AutoCloseable {
         .writeAppends("counts", Row.class);
     Source<Long> second = sourcesByName.get(arguments.getSetting("second-input", "", name -> name));
     if (second != null) {
-      pipeline
-          .readSource("second", second)
-          .mapRecords(number -> new Row(number, 0))
-          .writeAppends("second-rows", Row.class);
+      var numbers = pipeline.readSource("second", second);
+      if (arguments.getSetting("second-function", "false", Boolean::parseBoolean))
+        numbers
+            .partitionByKey(_ -> 0L, Codecs.LONG, Codecs.LONG)
+            .applyFunction("total", CountingCluster::createTotalFunction)
+            .writeAppends("second-rows", Row.class);
+      else numbers.mapRecords(number -> new Row(number, 0)).writeAppends("second-rows", Row.class);
     }
     return pipeline;
+  }
+
+  private static KeyedFunction<Long, Long, Row> createTotalFunction(StateRegistry registry) {
+    ValueState<Long> totalState = registry.declareValueState("total", Codecs.LONG);
+    return (number, context) -> {
+      totalState.setValue(totalState.getValueOrDefault(0L) + 1);
+      context.emitRecord(new Row(number, totalState.getValueOrDefault(0L)));
+    };
   }
 
   void submitJob(String name, Map<String, String> flags, SavepointOrigin origin) {

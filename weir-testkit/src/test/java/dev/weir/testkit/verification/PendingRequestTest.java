@@ -10,6 +10,7 @@ import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.protocol.MessageCodec;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,7 +135,8 @@ final class PendingRequestTest {
                   false,
                   null,
                   previous.stored().digest(),
-                  null);
+                  null,
+                  List.of());
           CompletableFuture<Void> request;
           if (isResume) {
             run.sendRequest(control -> control.rescaleJob(JOB_NAME, 3));

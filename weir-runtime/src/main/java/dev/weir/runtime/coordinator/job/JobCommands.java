@@ -18,6 +18,7 @@ import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.state.storage.ContentObjects;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -107,7 +108,9 @@ public final class JobCommands {
         startPoint != null
             || (submission.isUpgrade() && state == JobState.STOPPED && !record.needsAttempt());
     return replaceSpec(
-        record, Action.SUBMIT, new Target(configuration, allowsNewParameters, startPoint));
+        record,
+        Action.SUBMIT,
+        new Target(configuration, allowsNewParameters, startPoint, submission.droppedNames()));
   }
 
   public CompletableFuture<Long> upgradeJob(JobSubmission submission) {
@@ -123,7 +126,10 @@ public final class JobCommands {
           checkBaseDigest(record, configuration, submission);
           return isApplied(record, configuration)
               ? record.withRequest(tag.id(), Outcome.APPLIED)
-              : replaceSpec(record, Action.UPGRADE, new Target(configuration, true, null));
+              : replaceSpec(
+                  record,
+                  Action.UPGRADE,
+                  new Target(configuration, true, null, submission.droppedNames()));
         });
   }
 
@@ -321,6 +327,7 @@ public final class JobCommands {
                 false,
                 null,
                 null,
-                stored));
+                stored,
+                List.of()));
   }
 }

@@ -457,7 +457,8 @@ public final class JobController implements AttemptListener {
     if (job.history().findOpenRecovery().isEmpty())
       job.history().recordRestart("The input has a new partition", true);
     Preparation preparation =
-        new Preparation(this, new JobSpec.Target(job.getConfiguration(), false, null), false);
+        new Preparation(
+            this, new JobSpec.Target(job.getConfiguration(), false, null, List.of()), false);
     var _ =
         runPreparation(
                 preparation,

@@ -133,6 +133,7 @@ public final class Preparation {
             target.configuration(),
             isSubmission,
             target.allowsNewParameters(),
+            target.droppedNames(),
             target.startPoint(),
             trialManifest));
   }

@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.JobGraph;
@@ -7,6 +7,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.JobShape;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -15,7 +16,7 @@ import java.util.TreeMap;
  * <p>Invariant: staged rows are published under the declaration with which they were staged, and in
  * a sink that is ordered per shard, no key moves to another shard.
  */
-final class StreamUpgrade {
+public final class StreamUpgrade {
   private StreamUpgrade() {}
 
   /** Returns the name and type of each column, by output stream. */
@@ -41,7 +42,7 @@ final class StreamUpgrade {
   }
 
   /** Returns the keys of the streams that have one. */
-  static Map<String, JobShape.StreamKey> describeKeys(JobGraph graph) {
+  public static Map<String, JobShape.StreamKey> describeKeys(JobGraph graph) {
     Map<String, JobShape.StreamKey> keysByStream = new TreeMap<>();
     for (OutputSchema<?> stream : graph.getOutputSchemas()) {
       if (stream.keyColumns().isEmpty()) continue;
@@ -57,9 +58,8 @@ final class StreamUpgrade {
   }
 
   /** Refuses {@code graph} unless it can publish the rows that were staged with {@code saved}. */
-  static void checkStagedOutput(
-      JobShape saved, Map<String, JobShape.StreamKey> savedKeys, JobGraph graph) {
-    Map<String, JobShape.StreamKey> stagedKeys = new TreeMap<>(savedKeys);
+  static void checkStagedOutput(JobShape saved, JobGraph graph) {
+    Map<String, JobShape.StreamKey> stagedKeys = new TreeMap<>(getKeys(saved));
     stagedKeys.values().removeIf(JobShape.StreamKey::isRemoved);
     if (saved.sinkType().equals(graph.sink().getClass().getName())
         && describeColumns(graph).equals(saved.streamColumns())
@@ -69,35 +69,38 @@ final class StreamUpgrade {
   }
 
   /** Returns the keys to save. Those that were removed are kept, in case they return. */
-  static Map<String, JobShape.StreamKey> continueKeys(
-      Map<String, JobShape.StreamKey> savedKeys, JobGraph graph) {
+  static Map<String, JobShape.StreamKey> continueKeys(JobShape saved, JobGraph graph) {
     Map<String, JobShape.StreamKey> keys = describeKeys(graph);
     if (!graph.sink().isOrderedPerShard()) return keys;
-    savedKeys.forEach(
-        (stream, savedKey) -> {
-          JobShape.StreamKey key = keys.computeIfAbsent(stream, _ -> savedKey.markRemoved());
-          if (key.isHashedAsLong() == savedKey.isHashedAsLong()) return;
-          throw new ConfigurationException(
-              "The key column %s of the stream %s %s a long, and the key column %s of its published rows %s, so equal keys would move to other partitions and lose their order. Keep the column's type, or give the stream a new name."
-                  .formatted(
-                      key.columns().getFirst(),
-                      stream,
-                      key.isHashedAsLong() ? "is" : "is not",
-                      savedKey.columns().getFirst(),
-                      savedKey.isHashedAsLong() ? "is" : "is not"));
-        });
+    getKeys(saved)
+        .forEach(
+            (stream, savedKey) -> {
+              JobShape.StreamKey key = keys.computeIfAbsent(stream, _ -> savedKey.markRemoved());
+              if (key.isHashedAsLong() == savedKey.isHashedAsLong()) return;
+              throw new ConfigurationException(
+                  "The key column %s of the stream %s %s a long, and the key column %s of its published rows %s, so equal keys would move to other partitions and lose their order. Keep the column's type, or give the stream a new name."
+                      .formatted(
+                          key.columns().getFirst(),
+                          stream,
+                          key.isHashedAsLong() ? "is" : "is not",
+                          savedKey.columns().getFirst(),
+                          savedKey.isHashedAsLong() ? "is" : "is not"));
+            });
     return keys;
   }
 
   /** Returns the upsert key of each saved stream, which is empty for an append stream. */
-  static Map<String, List<String>> listUpsertKeys(
-      JobShape saved, Map<String, JobShape.StreamKey> savedKeys) {
+  public static Map<String, List<String>> listUpsertKeys(JobShape saved) {
     Map<String, List<String>> keysByStream = new TreeMap<>();
     for (String stream : saved.streamColumns().keySet()) {
-      JobShape.StreamKey key = savedKeys.get(stream);
+      JobShape.StreamKey key = getKeys(saved).get(stream);
       keysByStream.put(
           stream, key != null && key.isUpsert() && !key.isRemoved() ? key.columns() : List.of());
     }
     return keysByStream;
+  }
+
+  private static Map<String, JobShape.StreamKey> getKeys(JobShape saved) {
+    return Objects.requireNonNull(saved.streamKeys(), "The manifest is not migrated");
   }
 }

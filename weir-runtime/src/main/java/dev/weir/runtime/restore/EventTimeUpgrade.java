@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;

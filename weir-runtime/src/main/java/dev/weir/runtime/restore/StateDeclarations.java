@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.Codec;
@@ -26,7 +26,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one keyed function declares, found by creating the function without a store. */
-final class StateDeclarations implements StateRegistry {
+public final class StateDeclarations implements StateRegistry {
   private record Declaration(
       String kind, @Nullable Codec<?> keyCodec, Codec<?> valueCodec, @Nullable Duration retention) {
     boolean isTable(String name) {
@@ -53,7 +53,7 @@ final class StateDeclarations implements StateRegistry {
   }
 
   /** {@code saved} is null for a new function. */
-  static StateDeclarations collectDeclarations(
+  public static StateDeclarations collectDeclarations(
       KeyedNode<?, ?, ?> node, JobShape.@Nullable OperatorShape saved) {
     StateDeclarations collected = new StateDeclarations(node, saved);
     var _ = node.factory().apply(collected);
@@ -70,14 +70,17 @@ final class StateDeclarations implements StateRegistry {
     return collected;
   }
 
-  Map<String, ImportManifests.StateCodecs> listCodecs() {
-    Map<String, ImportManifests.StateCodecs> codecsByName = new TreeMap<>();
+  public Map<String, StateCodecs> listCodecs() {
+    Map<String, StateCodecs> codecsByName = new TreeMap<>();
     declarations.forEach(
         (name, declaration) ->
             codecsByName.put(
-                name,
-                new ImportManifests.StateCodecs(declaration.keyCodec(), declaration.valueCodec())));
+                name, new StateCodecs(declaration.keyCodec(), declaration.valueCodec())));
     return codecsByName;
+  }
+
+  boolean declaresState(String name) {
+    return declarations.containsKey(name);
   }
 
   private void checkStateIds() {
@@ -98,7 +101,8 @@ final class StateDeclarations implements StateRegistry {
   }
 
   /** {@code expiryFunction} gets the name of a time map and its retention in milliseconds. */
-  JobShape.OperatorShape describeShape(BiFunction<String, Long, JobShape.Expiry> expiryFunction) {
+  public JobShape.OperatorShape describeShape(
+      BiFunction<String, Long, JobShape.Expiry> expiryFunction) {
     Map<String, JobShape.StateShape> states = new TreeMap<>();
     Map<String, List<String>> earlierSchemas = new TreeMap<>();
     droppedNames.forEach(name -> states.put(name, JobShape.StateShape.DROPPED));
@@ -126,7 +130,7 @@ final class StateDeclarations implements StateRegistry {
    * Throws {@link ConfigurationException} unless the function can read all state that was saved
    * with {@code saved}.
    */
-  void checkCompatibility(JobShape.OperatorShape saved) {
+  public void checkCompatibility(JobShape.OperatorShape saved) {
     String keySchema = node.partitioning().keyCodec().getSchema();
     if (!node.partitioning().keyCodec().canReadKeySchema(saved.keySchema())) {
       throw new ConfigurationException(
@@ -144,8 +148,8 @@ final class StateDeclarations implements StateRegistry {
               if (remainsTable || droppedNames.contains(name)) return;
               if (declaration == null) {
                 throw new ConfigurationException(
-                    "The function %s no longer declares its saved state %s, which would be lost. To delete it, call dropState(\"%s\") on the StateRegistry."
-                        .formatted(node.name(), name, name));
+                    "The function %s no longer declares its saved state %s, which would be lost. To delete it, call dropState(\"%s\") on the StateRegistry, or add --drop-saved %s/%s."
+                        .formatted(node.name(), name, name, node.name(), name));
               }
               Codec<?> keyCodec = declaration.keyCodec();
               String savedKeySchema = savedSchemas.mapKeySchemas().get(name);

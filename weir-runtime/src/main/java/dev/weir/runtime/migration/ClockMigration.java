@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.migration;
 
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;
@@ -25,23 +25,23 @@ import java.util.stream.Stream;
  * <p>Invariant: no partition gets a watermark or an expiry limit below one that a function has
  * acted on.
  */
-final class ClockMigration {
+public final class ClockMigration {
   private final ExecutionPlan plan;
   private final Scheduler scheduler;
   private final Set<String> decidedRecords = new HashSet<>();
 
-  ClockMigration(ExecutionPlan plan, Scheduler scheduler) {
+  public ClockMigration(ExecutionPlan plan, Scheduler scheduler) {
     this.plan = plan;
     this.scheduler = scheduler;
   }
 
   /** Returns whether the manifest is older than version 5, which marks single records. */
-  static boolean predatesFirstOffsets(JobShape shape) {
+  public static boolean predatesFirstOffsets(JobShape shape) {
     return shape.clockJumpDecisions() == null;
   }
 
   /** Returns whether tasks must not continue {@code source} before a preparation. */
-  static boolean isDue(JobShape shape, SourceNode<?> node, SourceSnapshot source) {
+  public static boolean isDue(JobShape shape, SourceNode<?> node, SourceSnapshot source) {
     return source.partitions().stream().anyMatch(partition -> partition.firstOffset() != null)
         || (needsSearch(shape, node)
             && source.partitions().stream().anyMatch(FirstRecordSearch::isCandidate));
@@ -52,12 +52,12 @@ final class ClockMigration {
   }
 
   /** Returns whether the decision on this record, which has been read, was one on a saved clock. */
-  boolean hasUsedDecision(String partitionName, long offset) {
+  public boolean hasUsedDecision(String partitionName, long offset) {
     return decidedRecords.contains(partitionName + ":" + offset);
   }
 
   /** Blocks. Unless {@code isInputReadable}, the sources are not those of {@code saved}. */
-  CheckpointManifest migrateManifest(
+  public CheckpointManifest migrateManifest(
       CheckpointManifest saved, ClockJumpDecisions decisions, boolean isInputReadable)
       throws IOException {
     boolean isUnused = isWatermarkUnused(saved);

@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.migration;
 
 import dev.weir.api.Durations;
 import dev.weir.api.graph.SourceNode;

@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.source.PartitionPosition;
@@ -9,20 +9,50 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 
 /**
  * Keeps each saved decision on a record with the location for which it was made. A decision in
  * {@code submitted} that {@code previous} lacks is made for the submitted location.
  */
-record DecisionCheck(ClockJumpDecisions previous, ClockJumpDecisions submitted) {
+public record DecisionCheck(ClockJumpDecisions previous, ClockJumpDecisions submitted) {
+  /**
+   * Refuses to add a rejection of a record that was already read, since it would have no effect.
+   * {@code isUsed} tells by partition and offset whether a decision has one nevertheless.
+   */
+  public static void checkNewRejections(
+      Map<String, Boolean> earlier,
+      Map<String, Boolean> decisions,
+      List<SourceSnapshot> sources,
+      BiPredicate<String, Long> isUsed) {
+    Map<String, Boolean> added = new TreeMap<>(decisions);
+    added.entrySet().removeAll(earlier.entrySet());
+    added.values().removeIf(isAccepted -> isAccepted);
+    ClockJumpDecisions rejections = new ClockJumpDecisions(added);
+    for (int index = 0; index < sources.size(); index++) {
+      for (PartitionPosition position : sources.get(index).listPositions()) {
+        String partition =
+            PartitionState.formatName(index, sources.get(index).name(), position.partition());
+        for (long offset :
+            rejections.getRecordDecisions(partition).headMap(position.offset()).keySet()) {
+          if (isUsed.test(partition, offset)) continue;
+          throw new ConfigurationException(
+              "Invalid --on-clock-jump %s:%d=reject: the job has read this partition up to offset=%d, and its rows stand. To reject the record, start a new job with this decision, or one from an earlier savepoint. Omit the decision if the job had it when it read the record."
+                  .formatted(partition, offset, position.offset()));
+        }
+      }
+    }
+  }
+
   /**
    * Checks a source that is new or has another location, including the partitions that it may get
    * later.
    *
    * @param earlier the decisions that the source last had at this location
    */
-  void checkSource(int sourceIndex, SourceSnapshot source, ClockJumpDecisions earlier) {
+  public void checkSource(int sourceIndex, SourceSnapshot source, ClockJumpDecisions earlier) {
     List<PartitionPosition> positions = source.listPositions();
     SortedSet<Integer> numbers = new TreeSet<>(submitted.getPartitionNumbers());
     numbers.addAll(earlier.getPartitionNumbers());

@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import static dev.weir.api.internal.ParameterFingerprint.IDENTITY_PATTERN;
 import static java.util.Collections.frequency;
@@ -17,18 +17,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the parameters and the graph that this process has built with the saved ones. */
-final class DefinitionCheck {
+public final class DefinitionCheck {
   private static final String ABSENT = "(none)";
 
   private DefinitionCheck() {}
 
   /**
-   * Describes the first parameter of {@code job} that differs from {@code shape}.
-   *
-   * @param savedTexts what the parameters of {@code shape} were parsed from, or null if unknown
+   * Refuses {@code job} unless it has the type and the parameters of the job's current version,
+   * whose shape is {@code current}. The parameters may also return to those of {@code saved}.
    */
-  static Optional<String> findChangedParameter(
-      JobShape shape, @Nullable Map<String, String> savedTexts, JobCatalog.LoadedJob job) {
+  public static void checkSameParameters(
+      JobShape current, @Nullable JobShape saved, JobVersion job) {
+    if (!current.jobType().equals(job.jobType())) {
+      throw new ConfigurationException(
+          "The saved state belongs to the job %s, not %s"
+              .formatted(current.jobType(), job.jobType()));
+    }
+    Optional<String> change = findChangedParameter(current, job);
+    if (change.isEmpty() || (saved != null && findChangedParameter(saved, job).isEmpty())) return;
+    throw new ConfigurationException(
+        change.get()
+            + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");
+  }
+
+  /** Describes the first parameter of {@code job} that differs from {@code shape}. */
+  private static Optional<String> findChangedParameter(JobShape shape, JobVersion job) {
+    Map<String, String> savedTexts = shape.parameterTexts();
     SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
     names.addAll(job.parameters().keySet());
     for (String name : names) {
@@ -57,7 +71,7 @@ final class DefinitionCheck {
 
   /** Returns true also if an earlier revision has saved no fingerprint of {@code name}. */
   private static boolean hasSameFingerprint(
-      String name, @Nullable Map<String, String> savedTexts, JobCatalog.LoadedJob job) {
+      String name, @Nullable Map<String, String> savedTexts, JobVersion job) {
     String key = ParameterFingerprint.KEY_PREFIX + name;
     String savedFingerprint = savedTexts == null ? null : savedTexts.get(key);
     return savedFingerprint == null || savedFingerprint.equals(job.parameterTexts().get(key));
@@ -90,11 +104,11 @@ final class DefinitionCheck {
    * Throws {@link ConfigurationException} unless {@code job} is what its definition gave in the
    * preparation that stored {@code shape}.
    */
-  static void checkSameJob(JobShape shape, JobCatalog.LoadedJob job, String workerName) {
+  public static void checkSameJob(JobShape shape, JobVersion job, String workerName) {
     List<String> preparedGraph = shape.graph();
     if (preparedGraph == null) return;
     Optional<String> difference =
-        findChangedParameter(shape, shape.parameterTexts(), job)
+        findChangedParameter(shape, job)
             .or(() -> findChangedNode(preparedGraph, job.plan().describeNodes()));
     if (difference.isEmpty()) return;
     throw new ConfigurationException(

@@ -1,4 +1,4 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EventTime;

@@ -1,16 +1,12 @@
-package dev.weir.runtime.worker;
+package dev.weir.runtime.restore;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.BroadcastOperators;
 import dev.weir.api.internal.table.TableSchema;
-import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
-import dev.weir.runtime.task.table.TableAdvice;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,16 +20,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: each state that holds a table has all changes before the table's saved positions,
  * and no others.
  */
-final class TableUpgrade {
+public final class TableUpgrade {
   private TableUpgrade() {}
 
   /** A function may give its own state a name with the prefix, so the schema decides. */
-  static boolean isTableState(String stateName, String valueSchema) {
+  public static boolean isTableState(String stateName, String valueSchema) {
     return stateName.startsWith(TableSchema.STATE_PREFIX) && valueSchema.startsWith("table-row/");
   }
 
   /** Returns whether the saved function {@code name} only distributes a broadcast table. */
-  static boolean isTableFunction(CheckpointManifest saved, String name) {
+  public static boolean isTableFunction(CheckpointManifest saved, String name) {
     JobShape.OperatorShape shape = saved.shape().operators().get(name);
     return saved.sources().stream()
         .filter(SourceSnapshot::isTable)
@@ -81,17 +77,6 @@ final class TableUpgrade {
             states.putIfAbsent(name, JobShape.StateShape.DROPPED);
         });
     return new JobShape.OperatorShape(shape.keySchema(), states, shape.earlierValueSchemas());
-  }
-
-  /** Returns the partitions of {@code node}, or halts with the advice for its kind. */
-  static List<PartitionPosition> discoverPartitions(
-      SourceNode<?> node, List<PartitionPosition> savedPositions) throws IOException {
-    try {
-      return node.source().discoverPartitions(savedPositions);
-    } catch (JobHaltedException | ConfigurationException exception) {
-      if (!node.isTable()) throw exception;
-      throw TableAdvice.replaceAdvice(node.name(), exception);
-    }
   }
 
   private static void checkState(
