@@ -46,7 +46,7 @@ all workers. The worker now lowers the budget and says so.
 ## A deadlock of virtual threads
 
 In one cold start of 201 one-core workers, the job stayed in `restoring` for 135 s, until a planned fault of the leader. A thread dump of every worker found the cause on one of them.
-S3 requests run on virtual threads. One was loading a class of the SDK, which pins it to its carrier, and waited for the monitor of the jar file. That monitor could only be passed on by
+S3 requests then ran on virtual threads. One was loading a class of the SDK, which pins it to its carrier, and waited for the monitor of the jar file. That monitor could only be passed on by
 another virtual thread, and one core means one carrier. The request's timeout could not end the wait. The parallel reads of a restore had made this likely; it was possible before.
 
 | Option | Verdict |

@@ -2,7 +2,7 @@
 
 ## Uploads
 
-Over plain HTTP the AWS SDK signs the body with SHA-256, in copied chunks. `UnsignedUploadScheme` hides the body from the signer.
+Over plain HTTP the AWS SDK signs the body with SHA-256, in copied chunks, so Weir hides the body from the signer.
 That alone would leave damage in transit unnoticed until a restore, so each upload carries a CRC32C header, which is signed.
 
 `PlatformBenchmark DIRECTORY s3` against one local MinIO on a shared AMD EPYC guest (load average 10); client CPU for the third round of 512 MiB, in alternating runs:
@@ -12,13 +12,33 @@ That alone would leave damage in transit unnoticed until a restore, so each uplo
 | SDK's signer, with the CRC32C header | 1.89, 2.06, 1.62 |
 | Unsigned body, with the CRC32C header (chosen) | 1.01, 0.95, 1.11 |
 
-Downloads cost 0.64 s for 512 MiB. 2 ns for each uploaded byte is still twice what the transport needs for both ends. The likely cause, not profiled, is
-that Apache HttpClient writes a stream in pieces of a few KiB. Sending the signed request with another HTTP client is the next thing to try.
+Downloads cost 0.64 s for 512 MiB.
+
+## Requests without the SDK's pipeline
+
+A live worker uploads about once a second, so the code of a request is never hot. In the profile of a nearly idle worker, only a seventh of an upload was in the HTTP client. The rest was the
+SDK's stages, interceptors and endpoint rules, and the scheduler of virtual threads. The SDK's entity also writes a body in pieces of 4 KiB.
+
+Weir now builds its six requests itself (`S3Request`), signs them with the SDK's signer, and sends them from pooled platform threads through Apache HttpClient, which the SDK used too.
+Credentials, proxy settings, AWS's endpoint rules, the XML parser and the classification of errors are still the SDK's.
+
+| CPU time, side by side, at a load average of 45 to 70 | SDK client | Plain requests |
+| --- | --- | --- |
+| One upload of 1 MiB every 200 ms, mean of the first 100, with JIT; ms | 24.1, 24.4, 20.6 | 7.9, 8.1, 7.9 |
+| Opening the store and the first upload, without a start-up cache; ms | 3,700, 4,170, 3,580 | 1,700, 2,110, 1,810 |
+| The request threads of four workers and the coordinator at 200,000 events/s, from 100 to 140 s; ms in each second | 51 | 18 |
+| All engine processes in that run, whose output was verified | 920 | 878 |
+
+| Option | Verdict |
+| --- | --- |
+| The SDK's `SdkHttpClient` without its pipeline | Not built: it keeps the 4 KiB writes |
+| A hand-written HTTP client, as in the prototype that took 3 ms | Not built: it would need its own proxy tunnels, chunked bodies and pool. Half of what remains is the socket write, and a quarter the signature |
+| Virtual threads, whose interrupt closes a socket | Replaced: `S3Attempt` closes the socket itself. With 1,024 possible carriers, a third of their CPU time was the search for work |
 
 ## Timeouts
 
 One fixed timeout is either too long for a hung server or too short for a slow one, so the time grows with the size and doubles with each attempt.
-The SDK's attempt timeout ends with the headers of a streamed response; a timer aborts a body that hangs. The SDK's own retries are off, because they
+The body of a download gets its own timeout, once the headers give its size. The SDK's retries were rejected, because they
 can neither lengthen the timeout nor change the endpoint. Several endpoints are supported because a multi-node MinIO would otherwise need a load balancer.
 
 ## Hedges

@@ -124,7 +124,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private static ThreadFactory createThreadFactory(String prefix) {
+  /** Returns a factory of daemon threads that inherit nothing from the job that starts them. */
+  public static ThreadFactory createThreadFactory(String prefix) {
     ThreadFactory factory =
         Thread.ofPlatform()
             .name(prefix, 0)

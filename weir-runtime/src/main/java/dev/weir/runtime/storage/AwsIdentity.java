@@ -43,7 +43,7 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
               + "|(credential|web_identity|sso|login)_.*");
 
   /** Returns the provider of the first configured source, after it has given credentials once. */
-  static AwsCredentialsProvider createProvider(AwsEnvironment environment) throws IOException {
+  static RefreshingProvider createProvider(AwsEnvironment environment) throws IOException {
     AwsIdentity identity = selectIdentity(environment);
     AwsCredentialsProvider provider = null;
     try {

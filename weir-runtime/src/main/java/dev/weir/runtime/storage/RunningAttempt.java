@@ -1,45 +1,48 @@
 package dev.weir.runtime.storage;
 
-import dev.weir.runtime.storage.S3Requester.Attempt;
+import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.storage.S3Requester.Request;
 import dev.weir.runtime.storage.S3Requester.Upload;
 import java.io.IOException;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
-/** One attempt of an S3 request, on a virtual thread, whose interrupt closes its socket. */
+/** One attempt of an S3 request, on a pooled thread, so that its caller can hedge or abandon it. */
 final class RunningAttempt<T> {
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(ThreadScheduler.createThreadFactory("weir-s3-"));
+
   final S3Endpoint endpoint;
+  private final S3Attempt attempt;
   private final boolean isUpload;
   private final FutureTask<T> task;
   private volatile long startNanos = System.nanoTime();
   private volatile boolean hasPassedProbe;
 
   private RunningAttempt(
-      S3Endpoint endpoint, Attempt attempt, Request<T> request, boolean isHedge) {
+      S3Endpoint endpoint, S3Attempt attempt, Request<T> request, boolean isHedge) {
     this.endpoint = endpoint;
+    this.attempt = attempt;
     isUpload = request instanceof Upload<T>;
-    task = new FutureTask<>(() -> sendRequest(attempt, request, isHedge));
+    task = new FutureTask<>(() -> sendRequest(request, isHedge));
   }
 
   /** The attempt adds itself to {@code endedAttempts} when it ends. */
   static <T> RunningAttempt<T> startAttempt(
       S3Endpoint endpoint,
-      Attempt attempt,
+      S3Attempt attempt,
       Request<T> request,
       boolean isHedge,
       Queue<RunningAttempt<T>> endedAttempts) {
     RunningAttempt<T> running = new RunningAttempt<>(endpoint, attempt, request, isHedge);
-    Thread.ofVirtual()
-        .name("weir-s3-request")
-        .start(
-            () -> {
-              // The SDK loads classes by name, and the inherited loader may be that of a job.
-              Thread.currentThread().setContextClassLoader(RunningAttempt.class.getClassLoader());
-              running.task.run();
-              endedAttempts.add(running);
-            });
+    THREADS.execute(
+        () -> {
+          running.task.run();
+          endedAttempts.add(running);
+        });
     return running;
   }
 
@@ -58,7 +61,9 @@ final class RunningAttempt<T> {
 
   /** Aborts the attempt without counting that as a failure of its endpoint. */
   void abandonAttempt() {
-    if (task.cancel(true)) endpoint.recordSuspicion();
+    if (!task.cancel(true)) return;
+    attempt.abortRequests("The attempt was abandoned");
+    endpoint.recordSuspicion();
   }
 
   boolean isSuccess() {
@@ -80,7 +85,7 @@ final class RunningAttempt<T> {
     }
   }
 
-  private T sendRequest(Attempt attempt, Request<T> request, boolean isHedge) throws IOException {
+  private T sendRequest(Request<T> request, boolean isHedge) throws IOException {
     Request<T> probedRequest =
         _ -> {
           if (isHedge && request instanceof Upload<T> upload) {
@@ -90,11 +95,11 @@ final class RunningAttempt<T> {
           hasPassedProbe = true;
           return request.sendAttempt(attempt);
         };
-    endpoint.beginAttempt(attempt.index());
+    endpoint.beginAttempt(attempt);
     try {
       return S3Requester.sendAndRecord(endpoint, attempt, probedRequest, task::isCancelled);
     } finally {
-      endpoint.endAttempt();
+      endpoint.endAttempt(attempt);
     }
   }
 }

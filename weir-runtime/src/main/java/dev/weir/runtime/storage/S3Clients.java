@@ -1,27 +1,21 @@
 package dev.weir.runtime.storage;
 
-import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.utils.SdkAutoCloseable;
 
-/** One SDK client for each endpoint that the environment names. */
-record S3Clients(List<S3Endpoint> endpoints, @Nullable MinioLayout layout)
+/** The endpoints that the environment names for one bucket, and their shared credentials. */
+record S3Clients(
+    List<S3Endpoint> endpoints, @Nullable MinioLayout layout, SdkAutoCloseable credentials)
     implements AutoCloseable {
-  static S3Clients createClients(Map<String, String> variables) throws IOException {
+  static S3Clients createClients(Map<String, String> variables, String bucket) throws IOException {
     AwsEnvironment environment = new AwsEnvironment(variables);
     List<URI> uris =
         environment.parseEndpoints("WEIR_S3_ENDPOINTS", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
@@ -32,41 +26,41 @@ record S3Clients(List<S3Endpoint> endpoints, @Nullable MinioLayout layout)
             .map(text -> new MinioLayout(text, uris.size()))
             .orElse(null);
     Region region = environment.findRegion(!uris.isEmpty());
-    AwsCredentialsProvider credentials = AwsIdentity.createProvider(environment);
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .region(region)
-            .credentialsProvider(credentials)
-            .putAuthScheme(new UnsignedUploadScheme())
-            .addPlugin(LegacyMd5Plugin.create()) // Older servers need Content-MD5 on a delete.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.doNotRetry()));
-    Function<SdkHttpClient, S3Client> clientFactory = http -> builder.httpClient(http).build();
+    URI awsBucketUri = uris.isEmpty() ? resolveBucketUri(environment, region, bucket) : null;
+    AwsIdentity.RefreshingProvider credentials = AwsIdentity.createProvider(environment);
     List<S3Endpoint> endpoints = new ArrayList<>();
     for (URI uri : uris) {
-      builder.endpointOverride(uri).forcePathStyle(true);
-      endpoints.add(new S3Endpoint(uri.toString(), clientFactory));
+      URI bucketUri = URI.create(uri.toString().replaceFirst("/*$", "/") + bucket);
+      endpoints.add(new S3Endpoint(uri.toString(), bucketUri, region, credentials));
     }
-    if (uris.isEmpty()) {
-      S3Endpoint endpoint = new S3Endpoint("AWS region " + region, clientFactory);
-      try { // The SDK also takes an endpoint from the profile or from a system property.
-        endpoint
-            .getClient()
-            .serviceClientConfiguration()
-            .endpointOverride()
-            .ifPresent(environment::checkEncryption);
-      } catch (ConfigurationException e) {
-        endpoint.close();
-        throw e;
-      }
-      endpoints.add(endpoint);
+    if (awsBucketUri != null) {
+      endpoints.add(new S3Endpoint("AWS region " + region, awsBucketUri, region, credentials));
     }
-    return new S3Clients(endpoints, layout);
+    return new S3Clients(endpoints, layout, credentials);
+  }
+
+  /**
+   * Applies the SDK's rules for partitions, FIPS, dual stack and bucket names. The SDK also takes
+   * an endpoint from the profile or from a system property. Sends no request.
+   */
+  private static URI resolveBucketUri(AwsEnvironment environment, Region region, String bucket) {
+    try (S3Client client =
+        S3Client.builder()
+            .region(region)
+            .credentialsProvider(AnonymousCredentialsProvider.create())
+            .build()) {
+      client
+          .serviceClientConfiguration()
+          .endpointOverride()
+          .ifPresent(environment::checkEncryption);
+      String objectUrl = client.utilities().getUrl(url -> url.bucket(bucket).key("key")).toString();
+      return URI.create(objectUrl.substring(0, objectUrl.lastIndexOf('/')));
+    }
   }
 
   @Override
   public void close() {
     endpoints.forEach(S3Endpoint::close);
+    credentials.close();
   }
 }

@@ -1,19 +1,14 @@
 package dev.weir.runtime.storage;
 
+import java.net.URI;
 import java.time.Duration;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
-import software.amazon.awssdk.http.Abortable;
-import software.amazon.awssdk.http.ExecutableHttpRequest;
-import software.amazon.awssdk.http.HttpExecuteRequest;
-import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache.ApacheHttpClient;
-import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.regions.Region;
 
-/** One server of a store: its client, its attempts in flight and their outcomes. Thread-safe. */
+/** One server of a store: its connections, its attempts and their outcomes. Thread-safe. */
 final class S3Endpoint implements AutoCloseable {
-  private static final int MAX_CONNECTIONS = 256;
   private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
   /**
@@ -29,45 +24,21 @@ final class S3Endpoint implements AutoCloseable {
     SILENT
   }
 
-  private record ActiveAttempt(int index, Abortable request) {}
-
-  /** Records each request of an attempt. The SDK prepares it on the thread of its caller. */
-  private record TrackingHttpClient(SdkHttpClient delegate, Map<Thread, ActiveAttempt> attempts)
-      implements SdkHttpClient {
-    @Override
-    public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-      ExecutableHttpRequest prepared = delegate.prepareRequest(request);
-      attempts.computeIfPresent(
-          Thread.currentThread(), (_, attempt) -> new ActiveAttempt(attempt.index(), prepared));
-      return prepared;
-    }
-
-    @Override
-    public void close() {
-      delegate.close();
-    }
-  }
+  private final String name;
+  private final S3Signer signer;
 
   /** Each endpoint has its own pool, so that a silent one cannot hold all connections. */
-  private final SdkHttpClient httpClient =
-      ApacheHttpClient.builder()
-          .maxConnections(MAX_CONNECTIONS)
-          .connectionTimeout(Duration.ofSeconds(2))
-          .socketTimeout(Duration.ofMinutes(2)) // S3Requester's timeouts come first.
-          .connectionMaxIdleTime(Duration.ofSeconds(15))
-          .expectContinueEnabled(false)
-          .build();
+  private final ConnectionPool connections;
 
-  private final String name;
-  private final S3Client client;
-  private final Map<Thread, ActiveAttempt> attemptsByThread = new ConcurrentHashMap<>();
+  private final Set<S3Attempt> attempts = ConcurrentHashMap.newKeySet();
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
   private volatile long suspicionNanos = lastFailureNanos;
 
-  S3Endpoint(String name, Function<SdkHttpClient, S3Client> clientFactory) {
+  S3Endpoint(String name, URI bucketUri, Region region, AwsCredentialsProvider credentials) {
     this.name = name;
-    client = clientFactory.apply(new TrackingHttpClient(httpClient, attemptsByThread));
+    signer = new S3Signer(bucketUri, region, credentials);
+    connections = new ConnectionPool(bucketUri);
   }
 
   /** Returns the name for error messages. */
@@ -75,27 +46,31 @@ final class S3Endpoint implements AutoCloseable {
     return name;
   }
 
-  S3Client getClient() {
-    return client;
+  S3Signer getSigner() {
+    return signer;
   }
 
-  /** Makes the current thread's request abortable until {@link #endAttempt}. */
-  void beginAttempt(int index) {
-    attemptsByThread.put(Thread.currentThread(), new ActiveAttempt(index, () -> {}));
+  ConnectionPool getConnections() {
+    return connections;
   }
 
-  void endAttempt() {
-    attemptsByThread.remove(Thread.currentThread());
+  /** Subjects {@code attempt} to {@link #abortAttempts} until {@link #endAttempt}. */
+  void beginAttempt(S3Attempt attempt) {
+    attempts.add(attempt);
+  }
+
+  void endAttempt(S3Attempt attempt) {
+    attempts.remove(attempt);
   }
 
   boolean hasAttempts() {
-    return !attemptsByThread.isEmpty();
+    return !attempts.isEmpty();
   }
 
   /** Closes the connection of each attempt whose index is below {@code indexLimit}. */
   void abortAttempts(int indexLimit) {
-    for (ActiveAttempt attempt : attemptsByThread.values()) {
-      if (attempt.index() < indexLimit) attempt.request().abort();
+    for (S3Attempt attempt : attempts) {
+      if (attempt.getIndex() < indexLimit) attempt.abortRequests("The endpoint answers no probe");
     }
   }
 
@@ -150,7 +125,6 @@ final class S3Endpoint implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
-    httpClient.close();
+    connections.close();
   }
 }

@@ -1,8 +1,10 @@
 package dev.weir.runtime.storage;
 
+import dev.weir.runtime.platform.ThreadScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,12 @@ final class S3EndpointMonitor implements AutoCloseable {
     this.router = router;
     this.endpoints = endpoints;
     this.prober = prober;
-    Thread.Builder builder = Thread.ofVirtual().name("weir-s3-monitor");
+    ThreadFactory factory = ThreadScheduler.createThreadFactory("weir-s3-monitor-");
     threads =
-        endpoints.stream().map(endpoint -> builder.start(() -> monitorEndpoint(endpoint))).toList();
+        endpoints.stream()
+            .map(endpoint -> factory.newThread(() -> monitorEndpoint(endpoint)))
+            .toList();
+    threads.forEach(Thread::start);
   }
 
   /** Returns a message if no endpoint has responded since a probe for a waiting attempt failed. */
@@ -63,6 +68,7 @@ final class S3EndpointMonitor implements AutoCloseable {
       } catch (InterruptedException _) {
         return;
       }
+      endpoint.getConnections().closeExpiredConnections();
       if (endpoint.hasRespondedSince(probeNanos)) failedProbeCount = 0;
       probeNanos = System.nanoTime();
       boolean isOverdue =

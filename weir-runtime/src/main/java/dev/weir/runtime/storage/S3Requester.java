@@ -18,10 +18,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.HttpStatusCode;
-import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -37,8 +35,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Requester implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3Requester.class);
   private static final int MAX_ATTEMPTS = 5;
-  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
-  private static final long MIN_BYTES_PER_MILLI = 4 << 10;
   private static final long BASE_BACKOFF_MILLIS = 50;
 
   /** Enough for the slowest of hundreds of uploads if half of all names are on frozen servers. */
@@ -53,24 +49,9 @@ final class S3Requester implements AutoCloseable {
   /** A hedge deals with a hang, and a timeout would discard the progress of an overloaded store. */
   private static final int MIN_HEDGED_TIMEOUT_DOUBLINGS = 2;
 
-  /** One attempt of a request; {@code index} counts the failures before it. */
-  record Attempt(S3Client client, int index, int timeoutDoublingCount) {
-    Duration computeTimeout(long byteCount) {
-      return BASE_TIMEOUT
-          .plusMillis(byteCount / MIN_BYTES_PER_MILLI)
-          .multipliedBy(1L << timeoutDoublingCount);
-    }
-
-    AwsRequestOverrideConfiguration limitTime(long byteCount) {
-      return AwsRequestOverrideConfiguration.builder()
-          .apiCallAttemptTimeout(computeTimeout(byteCount))
-          .build();
-    }
-  }
-
   /** An idempotent request. */
   interface Request<T> {
-    T sendAttempt(Attempt attempt) throws IOException;
+    T sendAttempt(S3Attempt attempt) throws IOException;
 
     /** Returns the key of the object, or null if the request is not about a single one. */
     default @Nullable String getKey() {
@@ -81,7 +62,7 @@ final class S3Requester implements AutoCloseable {
   /** A request that writes a key which no other attempt uses. */
   interface Upload<T> extends Request<T> {
     /** Returns once the servers that this request needs have answered something small. */
-    void sendProbe(Attempt attempt) throws IOException;
+    void sendProbe(S3Attempt attempt) throws IOException;
   }
 
   private record Hedging(HedgePolicy policy, long byteCount) {}
@@ -256,7 +237,7 @@ final class S3Requester implements AutoCloseable {
       S3Endpoint endpoint = router.selectEndpoint(request.getKey(), slowEndpoint, refusingEndpoint);
       int doublingCount =
           Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
-      Attempt attempt = new Attempt(endpoint.getClient(), attemptIndex, doublingCount);
+      S3Attempt attempt = new S3Attempt(endpoint, attemptIndex, doublingCount);
       attempts.add(
           RunningAttempt.startAttempt(
               endpoint, attempt, request, slowEndpoint != null, endedAttempts));
@@ -272,14 +253,14 @@ final class S3Requester implements AutoCloseable {
 
   private static void sendProbe(S3Endpoint endpoint, Request<?> probe) {
     try {
-      var _ = sendAndRecord(endpoint, new Attempt(endpoint.getClient(), 0, 0), probe, () -> false);
+      var _ = sendAndRecord(endpoint, new S3Attempt(endpoint, 0, 0), probe, () -> false);
     } catch (IOException | RuntimeException _) {
       // The endpoint has recorded the outcome, or its client is closed.
     }
   }
 
   static <T> T sendAndRecord(
-      S3Endpoint endpoint, Attempt attempt, Request<T> request, BooleanSupplier isAbandoned)
+      S3Endpoint endpoint, S3Attempt attempt, Request<T> request, BooleanSupplier isAbandoned)
       throws IOException {
     try {
       T result = request.sendAttempt(attempt);
@@ -303,7 +284,7 @@ final class S3Requester implements AutoCloseable {
     return response.statusCode() >= 500
         || response.statusCode() == HttpStatusCode.REQUEST_TIMEOUT
         || response.isThrottlingException()
-        || response.isClockSkewException() // The SDK has adjusted its clock to the response.
+        || response.isClockSkewException() // The signer has adjusted its clock.
         || switch (String.valueOf(response.awsErrorDetails().errorCode())) {
           case "RequestTimeout", "IncompleteBody", "OperationAborted" -> true;
           case "InternalError", "ServiceUnavailable" -> true; // A copy reports them with HTTP 200.
@@ -328,6 +309,6 @@ final class S3Requester implements AutoCloseable {
                     response.awsErrorDetails().errorCode(),
                     response.statusCode())
             : String.valueOf(failure.getMessage());
-    return text.replaceAll("\\s+", " ").replaceFirst(" \\(SDK Attempt Count: \\d+\\)", "");
+    return text.replaceAll("\\s+", " ");
   }
 }

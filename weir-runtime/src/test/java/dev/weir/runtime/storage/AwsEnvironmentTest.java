@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.weir.api.ConfigurationException;
 import dev.weir.runtime.JavaProcesses;
 import java.io.IOException;
@@ -12,10 +14,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ class AwsEnvironmentTest {
 
   private final Map<String, String> environment = new HashMap<>();
   private final Set<String> usedAccessKeys = ConcurrentHashMap.newKeySet();
+  private final Set<String> usedHosts = ConcurrentHashMap.newKeySet();
   @TempDir private Path homeDirectory;
   private HttpServer server;
 
@@ -160,6 +166,69 @@ class AwsEnvironmentTest {
     assertOpensWithKey("web-identity");
   }
 
+  @Test
+  void addressesBucketByHostNameAtEndpointOfProfile() throws Exception {
+    environment.remove("AWS_ENDPOINT_URL");
+    environment.put("WEIR_S3_ALLOW_HTTP", "true");
+    writeDefaultProfile("endpoint_url = " + getNonLoopbackUrl());
+    server.removeContext("/");
+    server.createContext("/", this::handleListing);
+    assertOpensWithKey("container");
+    assertThat(usedHosts).containsExactly("weir.store.test:" + server.getAddress().getPort());
+  }
+
+  @Test
+  void usesProxyUnlessTheHostIsExempt() throws Exception {
+    environment.put("http_proxy", environment.put("AWS_ENDPOINT_URL", "http://unresolved.test"));
+    environment.put("WEIR_S3_ALLOW_HTTP", "true");
+    environment.put("no_proxy", "unresolved.test");
+    assertOpenFails("Cannot list", "unresolved.test");
+    environment.remove("no_proxy");
+    assertOpensWithKey("container");
+    assertThat(usedHosts).containsExactly("unresolved.test");
+  }
+
+  @Test
+  void verifiesCertificateAndHostNameWithTheTrustStoreOfTheJvm() throws Exception {
+    Path keyStoreFile = homeDirectory.resolve("keys.p12");
+    HttpsServer tlsServer = startTlsServer(keyStoreFile);
+    try {
+      int port = tlsServer.getAddress().getPort();
+      environment.put("AWS_ENDPOINT_URL", "https://store.test:" + port);
+      assertOpenFails("Cannot list");
+      environment.put(
+          "JAVA_TOOL_OPTIONS",
+          "-Djavax.net.ssl.trustStorePassword=password -Djavax.net.ssl.trustStore=" + keyStoreFile);
+      environment.put("AWS_ENDPOINT_URL", "https://weir.store.test:" + port);
+      assertOpenFails("doesn't match");
+      environment.put("AWS_ENDPOINT_URL", "https://store.test:" + port);
+      assertOpensWithKey("container");
+    } finally {
+      tlsServer.stop(0);
+    }
+  }
+
+  private HttpsServer startTlsServer(Path keyStoreFile) throws Exception {
+    ProcessBuilder keytool =
+        new ProcessBuilder(
+            "keytool -genkeypair -keyalg EC -dname CN=store.test -ext san=dns:store.test -storepass password -keystore"
+                .split(" "));
+    keytool.command().set(0, Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    keytool.command().add(keyStoreFile.toString());
+    assertThat(keytool.start().waitFor()).isZero();
+    char[] password = "password".toCharArray();
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
+    keys.init(KeyStore.getInstance(keyStoreFile.toFile(), password), password);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), null, null);
+    HttpsServer tlsServer =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    tlsServer.setHttpsConfigurator(new HttpsConfigurator(context));
+    tlsServer.createContext("/weir", this::handleListing);
+    tlsServer.start();
+    return tlsServer;
+  }
+
   /** The name looks remote; the child resolves it to the mock. */
   private String getNonLoopbackUrl() {
     return "http://store.test:" + server.getAddress().getPort();
@@ -206,6 +275,7 @@ class AwsEnvironmentTest {
   }
 
   private void handleListing(HttpExchange exchange) throws IOException {
+    usedHosts.add(exchange.getRequestHeaders().getFirst("Host"));
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
     usedAccessKeys.add(authorization.replaceFirst(".*Credential=([^/]*)/.*", "$1"));
     sendResponse(exchange, 200, "<ListBucketResult><Name>weir</Name></ListBucketResult>");

@@ -69,14 +69,14 @@ abstract class ObjectStoreContract {
 
   @Test
   void listsOnlyBelowPrefixAndKeepsUnusualNames() throws IOException {
-    for (String name : List.of("job/b/deep", "job/a b+c%2F&=?#", "job2/x")) {
+    for (String name : List.of("job/b/deep", "job/a b+c%2F&=?#<>", "job2/x")) {
       store.putObject(name, new byte[2]);
     }
     assertThat(store.listObjects("job/"))
-        .containsExactly(new ObjectInfo("job/a b+c%2F&=?#", 2), new ObjectInfo("job/b/deep", 2));
+        .containsExactly(new ObjectInfo("job/a b+c%2F&=?#<>", 2), new ObjectInfo("job/b/deep", 2));
     assertThat(store.listObjects("")).hasSize(3);
     assertThat(store.listObjects("missing/")).isEmpty();
-    store.deleteObjects(List.of("job/a b+c%2F&=?#", "job/missing"));
+    store.deleteObjects(List.of("job/a b+c%2F&=?#<>", "job/missing"));
     store.deleteObjects(List.of());
     assertThat(store.listObjects("job/")).hasSize(1);
   }

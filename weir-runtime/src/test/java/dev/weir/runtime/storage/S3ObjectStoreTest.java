@@ -330,12 +330,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
           }
           String contents =
               query.contains("prefix=object")
-                  ? "<Contents><Key>" + LISTED_KEY + "</Key></Contents>"
+                  ? "<Contents><Key>" + LISTED_KEY + "</Key><Size>1</Size></Contents>"
                   : "";
           if (query.contains("prefix=" + SECOND_PAGE_KEY)) {
             contents =
                 query.contains("continuation-token=next")
-                    ? "<Contents><Key>" + SECOND_PAGE_KEY + "</Key></Contents>"
+                    ? "<Contents><Key>" + SECOND_PAGE_KEY + "</Key><Size>1</Size></Contents>"
                     : "<IsTruncated>true</IsTruncated><NextContinuationToken>next</NextContinuationToken>";
           }
           String page =

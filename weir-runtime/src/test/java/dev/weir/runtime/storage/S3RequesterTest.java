@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpMethod;
 
 /** The timeout of each upload exceeds that of the test, so only an abort can end an attempt. */
 @Timeout(110)
@@ -165,12 +166,12 @@ class S3RequesterTest {
     public static void main(String[] arguments) throws Exception {
       Map<String, String> environment = new HashMap<>(System.getenv());
       environment.put("WEIR_S3_ENDPOINTS", arguments[0]);
-      S3Clients clients = S3Clients.createClients(environment);
+      S3Clients clients = S3Clients.createClients(environment, "weir");
       Path credentialsFile = Path.of(arguments[1]);
       byte[] content = Files.readAllBytes(credentialsFile);
       try (S3Requester requester =
           S3ObjectStore.createRequester(
-              clients, new S3Router(clients.endpoints(), null, "weir"), "weir", "")) {
+              clients, new S3Router(clients.endpoints(), null, "weir"), "")) {
         Files.delete(credentialsFile);
         try {
           // The SDK keeps even expired credentials for a short time.
@@ -291,12 +292,12 @@ class S3RequesterTest {
           attemptCount.incrementAndGet();
           return new S3Requester.Upload<>() {
             @Override
-            public Integer sendAttempt(S3Requester.Attempt attempt) throws IOException {
+            public Integer sendAttempt(S3Attempt attempt) throws IOException {
               return createUpload(1).sendAttempt(attempt);
             }
 
             @Override
-            public void sendProbe(S3Requester.Attempt attempt) throws IOException {
+            public void sendProbe(S3Attempt attempt) throws IOException {
               try {
                 if (!answersProbes) Thread.sleep(TIMEOUT);
               } catch (InterruptedException e) {
@@ -332,15 +333,17 @@ class S3RequesterTest {
   /** The result is the index of the successful attempt. */
   private static S3Requester.Request<Integer> createUpload(int byteCount) {
     return attempt -> {
-      attempt
-          .client()
-          .putObject(
-              put ->
-                  put.bucket("weir")
-                      .key("object")
-                      .overrideConfiguration(attempt.limitTime(1L << 40)),
-              RequestBody.fromBytes(new byte[byteCount]));
-      return attempt.index();
+      ByteBuffer body = ByteBuffer.allocate(byteCount);
+      var _ =
+          attempt.sendRequest(
+              new S3Request(
+                  SdkHttpMethod.PUT,
+                  "object",
+                  Map.of(),
+                  Map.of(),
+                  body,
+                  /* expectedBytes= */ 1L << 40));
+      return attempt.getIndex();
     };
   }
 
@@ -364,8 +367,9 @@ class S3RequesterTest {
                 "AWS_ACCESS_KEY_ID",
                 "test",
                 "AWS_SECRET_ACCESS_KEY",
-                "test"));
+                "test"),
+            "weir");
     return S3ObjectStore.createRequester(
-        clients, new S3Router(clients.endpoints(), null, "weir"), "weir", "");
+        clients, new S3Router(clients.endpoints(), null, "weir"), "");
   }
 }
