@@ -7,7 +7,8 @@ import java.time.Duration;
  * the target queue time plus a round trip. It starts small, or at its size in the previous attempt,
  * so the first barrier is bounded by time too. It never exceeds what the shuffle has recently
  * carried in that time, so no unused credit floods a receiver that suddenly slows down
- * (journal/exchange.md).
+ * (journal/exchange.md). The round trip is the longest recent one: a credit request passes many
+ * workers, and any of them may be paused (journal/paused-workers.md).
  */
 final class SendWindow {
   /**
@@ -25,7 +26,13 @@ final class SendWindow {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
+  private static final Duration ROUND_TRIP_DECAY_TIME = Duration.ofSeconds(5);
+  private static final Duration BURST_DECAY_TIME = Duration.ofSeconds(2);
+
+  private final DecayingMaximum peakRoundTripNanos = new DecayingMaximum(ROUND_TRIP_DECAY_TIME);
+  private final DecayingMaximum peakInFlightBytes = new DecayingMaximum(BURST_DECAY_TIME);
   private final long maxRoundTripNanos;
+  private final int maxRequestCount;
   private final long targetNanos;
   private final long minBytes;
   private final long efficientBytes;
@@ -36,6 +43,8 @@ final class SendWindow {
   SendWindow(
       int localTaskCount, int linkCount, int hopCount, Duration targetQueueTime, long nowNanos) {
     maxRoundTripNanos = hopCount * MAX_ROUND_TRIP_NANOS;
+    // A relay forwards batches with a request, so they arrive evenly only with many requests.
+    maxRequestCount = hopCount == 1 ? 3 : 8;
     targetNanos = targetQueueTime.toNanos();
     minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
     efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, linkCount);
@@ -53,7 +62,7 @@ final class SendWindow {
 
   /** Returns the bytes after which credit is requested, so that several requests overlap. */
   long getRequestBytes() {
-    return windowBytes / 3;
+    return Math.min(windowBytes / 3, Math.max(windowBytes / maxRequestCount, efficientBytes / 3));
   }
 
   /** Returns the age of a credit request at which the senders stop, whatever its size. */
@@ -63,13 +72,21 @@ final class SendWindow {
 
   /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
   void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
-    if (request.sentNanos - sampleStartNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     long roundTripNanos =
         Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, maxRoundTripNanos);
-    double budgetNanos = (double) computeBudgetNanos(roundTripNanos);
+    peakRoundTripNanos.addSample(roundTripNanos, nowNanos);
+    peakInFlightBytes.addSample(request.inFlightByteCount, nowNanos);
+    if (request.sentNanos - sampleStartNanos < 0) return;
+    double budgetNanos = (double) computeBudgetNanos(peakRoundTripNanos.getValue());
 
-    double factor = budgetNanos / delayNanos;
+    // A short delay between two pauses shows room only for the bytes that were in flight.
+    double peakFactor = budgetNanos / delayNanos;
+    double factor =
+        Math.max(
+            (double) computeBudgetNanos(roundTripNanos) / delayNanos,
+            Math.min(
+                peakFactor, Math.max(1, peakFactor * request.inFlightByteCount / windowBytes)));
     // With no queue, the delay says nothing about the capacity.
     if (delayNanos - roundTripNanos < targetNanos / 2) factor = Math.max(factor, 2);
     if (request.inFlightByteCount < getRequestBytes()) factor = Math.min(factor, 1);
@@ -78,7 +95,9 @@ final class SendWindow {
         (sentByteCount - sampleStartByteCount)
             * budgetNanos
             / Math.max(1, nowNanos - sampleStartNanos);
-    long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) efficientBytes));
+    // A combiner sends its table at once, and its task must not stop for a round trip each time.
+    long burstBytes = Math.max(efficientBytes, peakInFlightBytes.getValue() * 3 / 2);
+    long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) burstBytes));
     // One pause, of the sender or of any receiver, at most halves the window.
     windowBytes =
         Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);

@@ -29,14 +29,19 @@ import java.util.stream.IntStream;
  */
 final class ClusterModel {
   static final int RECORD_BYTES = 64;
+  private static final int NO_WORKER = -1;
   private static final long STEP_NANOS = Duration.ofMillis(5).toNanos();
 
-  private record Event(long nanos, long sequenceNumber, Runnable action) {}
+  private record Event(long nanos, long sequenceNumber, int worker, Runnable action) {}
 
   final List<Sender> senders = new ArrayList<>();
   final List<Receiver> receivers = new ArrayList<>();
   long latencyNanos = 1_000_000;
   long jitterNanos;
+
+  /** Whether each task of stage 1 passes its records and barriers on as a task of stage 2. */
+  boolean isChained;
+
   long frameCount;
   long creditCount;
 
@@ -47,6 +52,7 @@ final class ClusterModel {
   private final Queue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequenceNumber));
+  private final Map<Integer, List<Event>> eventsByPausedWorker = new HashMap<>();
   private long nowNanos;
   private long eventCount;
   private long triggeredCheckpoint;
@@ -70,7 +76,7 @@ final class ClusterModel {
               routes,
               new BufferBudget(heapLimitBytes),
               (peerId, frame) -> sendFrame(worker, Integer.parseInt(peerId), frame),
-              createScheduler(),
+              createScheduler(worker),
               new TaskListener()));
     }
     for (int stage = 0; stage < upstreamStages.size(); stage += 2) {
@@ -106,7 +112,12 @@ final class ClusterModel {
     while (events.element().nanos() <= endNanos) {
       Event event = events.remove();
       nowNanos = event.nanos();
-      event.action().run();
+      List<Event> pausedEvents = eventsByPausedWorker.get(event.worker());
+      if (pausedEvents == null) {
+        event.action().run();
+      } else {
+        pausedEvents.add(event);
+      }
     }
     nowNanos = endNanos;
   }
@@ -137,13 +148,35 @@ final class ClusterModel {
     return longest;
   }
 
-  private void scheduleEvent(long delayNanos, Runnable action) {
-    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+  /** Stops {@code worker} for a third of the time, in pauses of {@code pause} at random times. */
+  void repeatPauses(int worker, Duration pause) {
+    Runnable resumeAction =
+        () -> {
+          eventsByPausedWorker.remove(worker).forEach(event -> event.action().run());
+          repeatPauses(worker, pause);
+        };
+    scheduleEvent(
+        NO_WORKER,
+        random.nextLong(4 * pause.toNanos()),
+        () -> {
+          eventsByPausedWorker.put(worker, new ArrayList<>());
+          scheduleEvent(NO_WORKER, pause.toNanos(), resumeAction);
+        });
+  }
+
+  private int findWorker(int task) {
+    return task % exchanges.size();
+  }
+
+  private void scheduleEvent(int worker, long delayNanos, Runnable action) {
+    events.add(new Event(nowNanos + delayNanos, eventCount++, worker, action));
   }
 
   private void runSenders() {
-    senders.forEach(Sender::runStep);
-    scheduleEvent(STEP_NANOS, this::runSenders);
+    for (Sender sender : senders) {
+      if (!eventsByPausedWorker.containsKey(findWorker(sender.task))) sender.runStep();
+    }
+    scheduleEvent(NO_WORKER, STEP_NANOS, this::runSenders);
   }
 
   private boolean sendFrame(int from, int to, FrameCodec.Frame frame) {
@@ -158,19 +191,20 @@ final class ClusterModel {
             nowNanos + latencyNanos + random.nextLong(jitterNanos + 1),
             Math::max);
     scheduleEvent(
+        to,
         arrivalNanos - nowNanos,
         () -> exchanges.get(to).receiveFrame(Integer.toString(from), frame));
     return true;
   }
 
-  private Scheduler createScheduler() {
+  private Scheduler createScheduler(int worker) {
     return (Scheduler)
         Proxy.newProxyInstance(
             Scheduler.class.getClassLoader(),
             new Class<?>[] {Scheduler.class},
             (_, method, arguments) -> {
               if (method.getName().equals("getNanos")) return nowNanos;
-              scheduleEvent(((Duration) arguments[0]).toNanos(), (Runnable) arguments[1]);
+              scheduleEvent(worker, ((Duration) arguments[0]).toNanos(), (Runnable) arguments[1]);
               return null;
             });
   }
@@ -185,13 +219,15 @@ final class ClusterModel {
 
     @Override
     public void wakeUpTask(int stage, int task) {
-      scheduleEvent(0, senders.get(stage / 2 * parallelism + task)::runStep);
+      scheduleEvent(findWorker(task), 0, senders.get(stage / 2 * parallelism + task)::runStep);
     }
 
     @Override
     public void requestFlush(int stage, int task) {
       scheduleEvent(
-          0, () -> senders.get(stage / 2 * parallelism + task).sendProgress(Progress.NO_BARRIER));
+          findWorker(task),
+          0,
+          () -> senders.get(stage / 2 * parallelism + task).sendProgress(Progress.NO_BARRIER));
     }
 
     @Override
@@ -207,6 +243,7 @@ final class ClusterModel {
   final class Sender {
     double recordsPerSecond;
     long recordCount;
+    private final int stage;
     private final int task;
     private final Exchange exchange;
     private final Shuffle shuffle;
@@ -218,6 +255,7 @@ final class ClusterModel {
     private long lastStepNanos;
 
     private Sender(int stage, int task) {
+      this.stage = stage;
       this.task = task;
       exchange = exchanges.get(task % exchanges.size());
       shuffle = exchange.getShuffle(stage + 1);
@@ -225,21 +263,31 @@ final class ClusterModel {
     }
 
     private void runStep() {
+      if (isChained && stage > 0) {
+        receivers.get(task).resumeSteps();
+        return;
+      }
       while (checkpoint <= triggeredCheckpoint) sendProgress(checkpoint++);
       availableCount += recordsPerSecond * (nowNanos - lastStepNanos) / 1e9;
       lastStepNanos = nowNanos;
-      for (; availableCount >= 1 && !shuffle.getAccount().isBlocked(checkpoint); availableCount--) {
-        int receiverTask = random.nextInt(parallelism);
-        byte[] bytes = new byte[RECORD_BYTES];
-        LittleEndian.putInt(bytes, 0, task);
-        LittleEndian.putInt(bytes, 4, sequenceNumbers[receiverTask]++);
-        LittleEndian.putLong(bytes, 8, checkpoint);
-        LittleEndian.putLong(bytes, 16, nowNanos);
-        batches.add(new Batch(receiverTask, bytes, 0, RECORD_BYTES));
-        recordCount++;
-        if (batches.size() * RECORD_BYTES >= shuffle.getAccount().getTaskBufferBytes())
-          exchange.sendBatches(shuffle, input, takeBatches());
-      }
+      for (; availableCount >= 1 && !isBlocked(); availableCount--) sendRecord();
+    }
+
+    private boolean isBlocked() {
+      return shuffle.getAccount().isBlocked(checkpoint);
+    }
+
+    private void sendRecord() {
+      int receiverTask = random.nextInt(parallelism);
+      byte[] bytes = new byte[RECORD_BYTES];
+      LittleEndian.putInt(bytes, 0, task);
+      LittleEndian.putInt(bytes, 4, sequenceNumbers[receiverTask]++);
+      LittleEndian.putLong(bytes, 8, checkpoint);
+      LittleEndian.putLong(bytes, 16, nowNanos);
+      batches.add(new Batch(receiverTask, bytes, 0, RECORD_BYTES));
+      recordCount++;
+      if (batches.size() * RECORD_BYTES >= shuffle.getAccount().getTaskBufferBytes())
+        exchange.sendBatches(shuffle, input, takeBatches());
     }
 
     private void sendProgress(long barrier) {
@@ -264,6 +312,7 @@ final class ClusterModel {
     private final Queue<ExchangeMessage> inbox = new ArrayDeque<>();
     private final int[] sequenceNumbers = new int[parallelism];
     private long checkpoint = 1;
+    private boolean isBlocked;
 
     private Receiver(int stage, int task) {
       this.stage = stage;
@@ -272,16 +321,31 @@ final class ClusterModel {
 
     private void scheduleStep() {
       int count = inbox.element() instanceof Batch batch ? batch.length() / RECORD_BYTES : 0;
-      scheduleEvent((long) (count * 1e9 / recordsPerSecond), this::runStep);
+      scheduleEvent(findWorker(task), (long) (count * 1e9 / recordsPerSecond), this::runStep);
+    }
+
+    private void resumeSteps() {
+      if (isBlocked && !senders.get(parallelism + task).isBlocked()) {
+        isBlocked = false;
+        runStep();
+      }
     }
 
     private void runStep() {
+      Sender next = isChained && stage == 1 ? senders.get(parallelism + task) : null;
+      isBlocked = next != null && next.isBlocked();
+      if (isBlocked) return;
       switch (inbox.element()) {
-        case Batch batch -> checkRecords(batch);
+        case Batch batch -> {
+          checkRecords(batch);
+          for (int offset = 0; next != null && offset < batch.length(); offset += RECORD_BYTES)
+            next.sendRecord();
+        }
         case Progress progress -> {
           assertThat(progress.watermark()).isGreaterThanOrEqualTo(watermark);
           watermark = progress.watermark();
           if (progress.isBarrier()) assertThat(progress.barrier()).isEqualTo(checkpoint++);
+          if (progress.isBarrier() && next != null) next.sendProgress(next.checkpoint++);
         }
         default -> exchanges.get(task % exchanges.size()).returnCredit(stage, task);
       }

@@ -69,6 +69,25 @@ class ExchangeTest {
         .isGreaterThan(minUtilization * 5 * 2000 * parallelism);
   }
 
+  /** The paused workers run for two thirds of the time, which limits the utilization to 0.67. */
+  @Test
+  void keepsTwoShufflesBusyWhileSomeWorkersPauseRepeatedly() {
+    int parallelism = 40;
+    int capacity = 2500;
+    ClusterModel model = createModel(20, parallelism);
+    model.isChained = true;
+    model.setCapacityPerTask(capacity);
+    model.setInputRate(UNLIMITED_RATE);
+    for (int index = 0; index < 8; index++)
+      model.repeatPauses(7 * index % 20, Duration.ofMillis(150));
+    model.runCheckpoints(5);
+    long startCount = model.countProcessedRecords();
+
+    assertThat(model.runCheckpoints(15)).isLessThan(Duration.ofSeconds(1));
+    assertThat((model.countProcessedRecords() - startCount) / (2.0 * 15 * capacity * parallelism))
+        .isGreaterThan(0.4);
+  }
+
   /** Only the last case has flushes between its barriers, and each flush requests credit. */
   @ParameterizedTest
   @CsvSource({"2, 250, 0", "20, 250, 0", "200, 1000, 0", "2, 1000, 360"})

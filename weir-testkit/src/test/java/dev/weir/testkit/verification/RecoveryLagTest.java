@@ -55,6 +55,21 @@ final class RecoveryLagTest {
         });
   }
 
+  /** The first timeout of a link would end in one of the later delays. */
+  @Test
+  void keepsAttemptWhileLinkDelaysGrowGradually() {
+    runSeeds(
+        run -> {
+          long epoch = run.getJobStatus().epoch();
+          for (int delayMillis = 1500; delayMillis <= 3600; delayMillis += 100) {
+            Duration delay = Duration.ofMillis(delayMillis);
+            run.cluster.cutRoute("worker1", "worker2", delay.toNanos());
+            run.loop.sleepFor(delay.plusSeconds(1).toNanos());
+          }
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
   /** Each cut begins as soon as both ends have tasks again. */
   @Test
   void excludesWorkerForLongerWhenItsLinkIsCutRepeatedly() {

@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator.membership;
 
+import dev.weir.runtime.protocol.SilenceTimeout;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -9,8 +10,10 @@ import java.util.Optional;
 
 /**
  * Finds a cut between two workers of a running attempt, from the unreachable peers in their
- * heartbeats. A link gets the same timeout as a worker, and only while the event loops at both ends
- * are running, because those send the acknowledgements. Runs in the leader's event loop.
+ * heartbeats. A link gets at least the timeout of a worker, and only while the event loops at both
+ * ends are running, because those send the acknowledgements. The timeout grows with the delays that
+ * links have recently recovered from, because a loaded machine delays frames more than pings. Runs
+ * in the leader's event loop.
  */
 public final class LinkCheck {
   /** A heartbeat follows every second ping. */
@@ -24,6 +27,7 @@ public final class LinkCheck {
   }
 
   private final WorkerRegistry workers;
+  private final SilenceTimeout timeout = new SilenceTimeout();
   private Map<Link, Integer> tickCountsByLink = Map.of();
 
   public LinkCheck(WorkerRegistry workers) {
@@ -37,7 +41,7 @@ public final class LinkCheck {
   public Optional<Link> handleTick(List<WorkerSession> runningWorkers) {
     Map<Link, Integer> tickCounts = new LinkedHashMap<>();
     for (WorkerSession reporter : runningWorkers) {
-      List<String> peerNames = reporter.getHeartbeat().readiness().unreachablePeers();
+      List<String> peerNames = listUnreachablePeers(reporter);
       if (peerNames.isEmpty() || !isCurrent(reporter)) continue;
       for (WorkerSession peer : runningWorkers) {
         if (!peerNames.contains(peer.getName()) || !isCurrent(peer)) continue;
@@ -45,14 +49,30 @@ public final class LinkCheck {
         tickCounts.put(link, tickCountsByLink.getOrDefault(link, 0) + 1);
       }
     }
+    int timeoutTickCount = Math.max(timeout.getTickCount(), workers.getTimeoutTickCount());
+    timeout.countTick();
+    tickCountsByLink.forEach(
+        (link, tickCount) -> {
+          if (tickCount <= timeoutTickCount && hasRecovered(link, runningWorkers))
+            timeout.recordDelay(tickCount);
+        });
     tickCountsByLink = tickCounts;
     Optional<Link> cut =
         tickCounts.entrySet().stream()
-            .filter(entry -> entry.getValue() > workers.getTimeoutTickCount())
+            .filter(entry -> entry.getValue() > timeoutTickCount)
             .map(Map.Entry::getKey)
             .findFirst();
     cut.ifPresent(link -> selectEnd(link).recordCutLink());
     return cut;
+  }
+
+  private static boolean hasRecovered(Link link, List<WorkerSession> runningWorkers) {
+    return runningWorkers.contains(link.reporter())
+        && !listUnreachablePeers(link.reporter()).contains(link.peer().getName());
+  }
+
+  private static List<String> listUnreachablePeers(WorkerSession worker) {
+    return worker.getHeartbeat().readiness().unreachablePeers();
   }
 
   private static boolean isCurrent(WorkerSession worker) {
