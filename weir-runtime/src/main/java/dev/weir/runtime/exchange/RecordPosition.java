@@ -29,6 +29,9 @@ public final class RecordPosition {
   /** True in a read-only checkpoint callback, whose barrier was sent already. */
   public boolean isBehindBarrier;
 
+  /** The number of checkpoint callbacks that the task has begun. */
+  public long callbackCount;
+
   /** Throws if a record that is emitted now could not reach another task before its barrier. */
   public void checkBeforeBarrier() {
     if (isBehindBarrier)

@@ -25,7 +25,7 @@ public final class OutputStager<T> implements Operator<T> {
     this.position = position;
     if (schema.isUpsert()) {
       UpsertCodec<T> codec = new UpsertCodec<>(schema);
-      rowsFactory = checkpoint -> new StagedRows.Upserts<>(context, task, checkpoint, codec);
+      rowsFactory = checkpoint -> new StagedUpserts<>(context, task, checkpoint, codec);
     } else {
       rowsFactory = checkpoint -> new StagedRows.Appends<>(context, task, checkpoint, schema);
     }
@@ -36,7 +36,9 @@ public final class OutputStager<T> implements Operator<T> {
   @Override
   public void processRecord(T row) {
     try {
-      (position.isBehindBarrier ? Objects.requireNonNull(closedRows) : openRows).stageRow(row);
+      if (position.isBehindBarrier)
+        Objects.requireNonNull(closedRows).stageCallbackRow(row, position.callbackCount);
+      else openRows.stageRow(row);
     } catch (Exception exception) {
       throw OperatorException.attributeTo(streamName, exception);
     }

@@ -1,16 +1,12 @@
 package dev.weir.runtime.staging;
 
-import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.spill.BufferBudget;
-import dev.weir.runtime.spill.RecordBuffers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ObjIntConsumer;
 
 /**
  * One task's rows of one output stream and checkpoint. One thread uses it at a time.
@@ -18,7 +14,7 @@ import java.util.function.ObjIntConsumer;
  * <p>Invariant: while the job's staged output exceeds its heap limit, a call returns with at most
  * the buffer's share and one block on the heap. It blocks to spill the rest.
  */
-abstract sealed class StagedRows<T> {
+abstract sealed class StagedRows<T> permits StagedRows.Appends, StagedUpserts {
   final StagingContext context;
   final long checkpoint;
   private final int task;
@@ -26,7 +22,7 @@ abstract sealed class StagedRows<T> {
   private long reportedBytes;
   private long nextReportBytes;
 
-  private StagedRows(StagingContext context, int task, long checkpoint) {
+  StagedRows(StagingContext context, int task, long checkpoint) {
     this.context = context;
     this.task = task;
     this.checkpoint = checkpoint;
@@ -34,13 +30,26 @@ abstract sealed class StagedRows<T> {
 
   abstract void stageRow(T row);
 
+  /**
+   * Stages a row of the read-only checkpoint callback {@code callbackNumber}, which is positive.
+   * Each key of the function has at most one such callback, and only their rows follow.
+   */
+  void stageCallbackRow(T row, long callbackNumber) {
+    stageRow(row);
+  }
+
   /** Spills the rows if the class's invariant requires it. */
   abstract void spillExcessRows();
 
   /** Restores the invariant after the heap limit has fallen, since no further row may come. */
   final void applyLowerLimit() {
-    nextReportBytes = 0;
+    repeatReport();
     spillExcessRows();
+  }
+
+  /** Makes the next {@link #mustSpill} check the limit, however little the rows have grown. */
+  final void repeatReport() {
+    nextReportBytes = 0;
   }
 
   /** Announces that only checkpoint callbacks add rows from now on. */
@@ -117,96 +126,6 @@ abstract sealed class StagedRows<T> {
 
     @Override
     TaskOutput finishRows() {
-      return takeOutput(builder);
-    }
-  }
-
-  /** Keeps the last row of each key, and encodes it for the sink after the barrier. */
-  static final class Upserts<T> extends StagedRows<T> {
-    private static final int MAX_PENDING_BYTES = 4 << 10;
-
-    private final UpsertCodec<T> codec;
-
-    /** Rows enter the table in batches, so that their cache misses overlap. */
-    private ByteArrayOutput pendingRows = new ByteArrayOutput(0);
-
-    private final long maxPendingBytes;
-    private final UpsertRuns runs;
-    private UpsertTable table = new UpsertTable();
-
-    /** The largest size of {@link #table}, which the intake gate has counted. */
-    private long peakTableBytes = table.getByteCount();
-
-    private boolean isAtBarrier;
-
-    Upserts(StagingContext context, int task, long checkpoint, UpsertCodec<T> codec) {
-      super(context, task, checkpoint);
-      this.codec = codec;
-      maxPendingBytes = Math.min(MAX_PENDING_BYTES, context.spills().getBudget().getBlockBytes());
-      runs = new UpsertRuns(context.spills(), checkpoint);
-    }
-
-    /** The keys of later rows are looked up off the task's thread. */
-    @Override
-    void beginBarrier() {
-      isAtBarrier = true;
-    }
-
-    @Override
-    void stageRow(T row) {
-      codec.encodeRow(row, pendingRows);
-      if (pendingRows.getLength() >= maxPendingBytes) addPendingRows();
-    }
-
-    private void addPendingRows() {
-      if (isAtBarrier) {
-        table.deferRows(pendingRows);
-      } else {
-        table.putRows(pendingRows);
-      }
-      pendingRows = RecordBuffers.recycleBuffer(pendingRows);
-      long tableBytes = table.getByteCount();
-      if (!isAtBarrier && tableBytes > peakTableBytes) {
-        context.gate().addStagedBytes(checkpoint, tableBytes - peakTableBytes);
-        peakTableBytes = tableBytes;
-      }
-      spillExcessRows();
-    }
-
-    @Override
-    void spillExcessRows() {
-      long tableBytes = table.getByteCount();
-      if (mustSpill(tableBytes) || tableBytes > UpsertTable.MAX_BYTES) spillTable();
-    }
-
-    private void spillTable() {
-      runs.spillTable(table);
-      table = new UpsertTable();
-      peakTableBytes = table.getByteCount();
-      reportBytes(0);
-    }
-
-    @Override
-    TaskOutput finishRows() {
-      beginBarrier();
-      if (pendingRows.getLength() > 0) addPendingRows();
-      ChunkBuilder<ColumnValues> builder = createBuilder(codec.getDecodedSchema());
-      ColumnValues row = codec.createDecodedRow();
-      ObjIntConsumer<byte[]> rowWriter =
-          (bytes, offset) -> {
-            builder.appendRow(codec.decodeRow(bytes, offset, row));
-            if (!mustSpill(table.getByteCount() + builder.getByteCount())) return;
-            if (builder.getByteCount() <= context.spills().getBudget().getShareBytes()) return;
-            spillChunks(builder);
-            reportBytes(table.getByteCount());
-          };
-      if (runs.isEmpty()) {
-        table.drainRows(rowWriter);
-      } else {
-        spillTable();
-        runs.drainRows(rowWriter);
-      }
-      table = new UpsertTable();
       return takeOutput(builder);
     }
   }

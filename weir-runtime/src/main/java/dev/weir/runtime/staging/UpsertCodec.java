@@ -22,8 +22,9 @@ final class UpsertCodec<T> {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Column<T>[] columns;
-  private final ColumnWriter keyWriter;
-  private final ColumnWriter valueWriter;
+  private final boolean[] isString;
+  private final int keyColumnCount;
+  private final ColumnReader reader;
   private final OutputSchema<ColumnValues> decodedSchema;
 
   @SuppressWarnings("unchecked")
@@ -33,8 +34,11 @@ final class UpsertCodec<T> {
         Stream.concat(keyColumns.stream(), schema.format().columns().stream())
             .distinct()
             .toArray(Column[]::new);
-    keyWriter = ColumnWriter.getWriter(keyColumns);
-    valueWriter = ColumnWriter.getWriter(Stream.of(columns).skip(keyColumns.size()).toList());
+    isString = new boolean[columns.length];
+    for (int index = 0; index < columns.length; index++)
+      isString[index] = columns[index] instanceof Column.OfString<T>;
+    keyColumnCount = keyColumns.size();
+    reader = ColumnReader.getReader(List.of(columns));
     decodedSchema =
         new OutputSchema<>(
             schema.name(),
@@ -48,7 +52,7 @@ final class UpsertCodec<T> {
         .createColumn(column.name(), Arrays.asList(columns).indexOf(column));
   }
 
-  /** Returns the stream's schema for the results of {@link #decodeRow}. */
+  /** Returns the stream's schema for the results of {@link #readRow} and {@link #decodeRow}. */
   OutputSchema<ColumnValues> getDecodedSchema() {
     return decodedSchema;
   }
@@ -57,28 +61,43 @@ final class UpsertCodec<T> {
     return new ColumnValues(columns.length);
   }
 
-  /** Appends {@code row} to {@code output}, which is unchanged if a column's getter throws. */
-  void encodeRow(T row, ByteArrayOutput output) {
+  /** Overwrites {@code target} with the values of {@code row}, and returns it. */
+  ColumnValues readRow(T row, ColumnValues target) {
+    reader.readColumns(row, target);
+    return target;
+  }
+
+  void encodeRow(ColumnValues row, ByteArrayOutput output) {
+    encodeColumns(row, columns.length, output);
+  }
+
+  /** Appends a row that has only the key columns, for a lookup. */
+  void encodeKey(ColumnValues row, ByteArrayOutput output) {
+    encodeColumns(row, keyColumnCount, output);
+  }
+
+  private void encodeColumns(ColumnValues row, int columnCount, ByteArrayOutput output) {
     int offset = output.reserveBytes(HEADER_BYTES);
-    int keyEnd;
-    try {
-      keyWriter.writeColumns(row, output);
-      keyEnd = output.getLength();
-      valueWriter.writeColumns(row, output);
-    } catch (RuntimeException exception) {
-      output.truncateTo(offset);
-      throw exception;
-    }
+    writeValues(row, 0, keyColumnCount, output);
+    int keyEnd = output.getLength();
+    writeValues(row, keyColumnCount, columnCount, output);
     LittleEndian.putInt(output.getArray(), offset, output.getLength() - offset);
     LittleEndian.putInt(
         output.getArray(), offset + KEY_LENGTH_OFFSET, keyEnd - offset - HEADER_BYTES);
+  }
+
+  private void writeValues(ColumnValues row, int start, int end, ByteArrayOutput output) {
+    for (int index = start; index < end; index++) {
+      if (isString[index]) output.writeString(row.strings[index]);
+      else output.writeLong(row.numbers[index]);
+    }
   }
 
   /** Overwrites {@code target} with the row at {@code offset}, and returns it. */
   ColumnValues decodeRow(byte[] bytes, int offset, ColumnValues target) {
     int position = offset + HEADER_BYTES;
     for (int index = 0; index < columns.length; index++) {
-      if (columns[index] instanceof Column.OfString<T>) {
+      if (isString[index]) {
         position = decodeString(bytes, position, target.strings, index);
       } else {
         target.numbers[index] = LittleEndian.getLong(bytes, position);

@@ -128,7 +128,16 @@ final class UpsertTable {
         (bytes, offset) -> putRow(UpsertCodec.hashKey(bytes, offset), bytes, offset));
   }
 
-  private void indexDeferredRows() {
+  boolean isEmpty() {
+    return keyCount + deferredCount == 0;
+  }
+
+  /** Returns whether a row that is not deferred has the key of the row at {@code offset}. */
+  boolean hasKey(byte[] bytes, int offset) {
+    return slots[findSlot(UpsertCodec.hashKey(bytes, offset), bytes, offset)] != 0;
+  }
+
+  void indexDeferredRows() {
     int maxKeyCount = keyCount + deferredCount;
     int slotCount = Integer.highestOneBit(maxKeyCount + maxKeyCount / 2 + 4) * 2;
     if (deferredCount > 0 && slotCount > slots.length) resizeSlots(slotCount);

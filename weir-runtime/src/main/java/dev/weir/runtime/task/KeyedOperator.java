@@ -44,6 +44,10 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
   private @Nullable SavedKeyScan savedKeys;
+
+  /** The running callback's key once it is decoded, if it is immutable. */
+  private @Nullable K callbackKey;
+
   private boolean isInTimer;
   private long timerWatermark;
   private boolean hasDueCallbacks;
@@ -243,6 +247,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     long offset = position.offset;
     long watermark = position.watermark;
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, barrierWatermark);
+    position.callbackCount++;
     setInCallback(true);
     function.processCheckpoint(this);
     latch.checkNoFailure();
@@ -259,6 +264,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   private void setInCallback(boolean isInCallback) {
     isInCheckpointCallback = isInCallback;
+    callbackKey = null;
     position.isBehindBarrier = isInCallback && hasReadOnlyCallback;
     store.setReadOnly(position.isBehindBarrier);
   }
@@ -284,7 +290,10 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
 
   @Override
   public K getKey() {
-    return latch.computeResult(() -> store.decodeSelectedKey(keyCodec));
+    if (callbackKey != null) return callbackKey;
+    K key = latch.computeResult(() -> store.decodeSelectedKey(keyCodec));
+    if (isInCheckpointCallback && (key instanceof Long || key instanceof String)) callbackKey = key;
+    return key;
   }
 
   @Override

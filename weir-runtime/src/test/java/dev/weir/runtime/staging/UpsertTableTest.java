@@ -60,7 +60,7 @@ class UpsertTableTest {
       for (int count = random.nextInt(1000); count > 0; count--) {
         String text = NAMES.get(random.nextInt(NAMES.size())).repeat(random.nextInt(3) * 24);
         rows.add(new Row(random.nextInt(5000), rows.size(), "", true, text));
-        CODEC.encodeRow(rows.getLast(), batch);
+        CODEC.encodeRow(CODEC.readRow(rows.getLast(), CODEC.createDecodedRow()), batch);
       }
       if (batchIndex < firstDeferredBatch) table.putRows(batch);
       else table.deferRows(batch);
@@ -161,7 +161,7 @@ class UpsertTableTest {
 
   private static ByteArrayOutput encodeRow(UpsertCodec<Row> codec, Row row) {
     ByteArrayOutput output = new ByteArrayOutput(0);
-    codec.encodeRow(row, output);
+    codec.encodeRow(codec.readRow(row, codec.createDecodedRow()), output);
     return output;
   }
 

@@ -1,25 +1,25 @@
 package dev.weir.runtime.staging;
 
-import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.internal.ClassCopies;
+import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
 
-/** The template of {@link ClassCopies} for {@link ColumnWriter}. */
-final class CompiledColumnWriter extends ColumnWriter {
-  private static final MethodHandle WRITER =
+/** The template of {@link ClassCopies} for {@link ColumnReader}. */
+final class CompiledColumnReader extends ColumnReader {
+  private static final MethodHandle READER =
       ClassCopies.getConstant(MethodHandles.lookup(), 0, MethodHandle.class);
 
-  CompiledColumnWriter(List<?> columns) {
+  CompiledColumnReader(List<?> columns) {
     super(columns);
   }
 
   @Override
-  void writeColumns(Object row, ByteArrayOutput output) {
+  void readColumns(Object row, ColumnValues target) {
     try {
-      WRITER.invokeExact(row, output);
+      READER.invokeExact(row, target);
     } catch (Throwable thrown) {
       throw RecordReflection.propagateThrowable(thrown);
     }
