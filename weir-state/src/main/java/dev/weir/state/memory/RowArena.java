@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,10 @@ public final class RowArena {
   private static final int SCAN_ROW_COUNT = 32;
   private static final long[] NO_WORDS = {};
 
-  /** Unused bytes at the end of each page, so that a prefetch may read past a row's end. */
+  /**
+   * The least bytes without rows at the end of a page, so that a prefetch may read past a row's
+   * end.
+   */
   static final int PADDING_BYTES = 128;
 
   /** A page, with one bit for each possible row offset in each {@link RowSet}. */
@@ -33,13 +37,22 @@ public final class RowArena {
     final int index;
     final int byteCount;
     private final long[][] wordsBySet = new long[RowSet.COUNT][];
+    final int stampBytes;
+    final long stampsAddress;
     int usedBytes;
     int liveBytes;
 
-    Page(int index, int byteCount) {
+    Page(int index, long address, int byteCount, int stampBytes) {
       this.index = index;
       this.byteCount = byteCount;
+      this.stampBytes = stampBytes;
+      stampsAddress = address + byteCount - stampBytes;
+      NativeMemory.clearBytes(stampsAddress, stampBytes);
       Arrays.fill(wordsBySet, NO_WORDS);
+    }
+
+    int getFreeBytes() {
+      return byteCount - Math.max(PADDING_BYTES, stampBytes) - usedBytes;
     }
 
     /** Returns the bits of a set, and allocates them at the first call. */
@@ -187,7 +200,7 @@ public final class RowArena {
         page == null || rowBytes % CACHE_LINE_BYTES != 0
             ? 0
             : -page.usedBytes & (CACHE_LINE_BYTES - 1);
-    if (page == null || gapBytes + rowBytes > page.byteCount - PADDING_BYTES - page.usedBytes) {
+    if (page == null || gapBytes + rowBytes > page.getFreeBytes()) {
       page = addPage(rowBytes);
     } else if (gapBytes > 0) {
       freeRow(appendRow(page, gapBytes));
@@ -256,8 +269,10 @@ public final class RowArena {
             MIN_PAGE_BYTES,
             NativeMemory.HUGE_PAGE_BYTES);
     boolean isOversized = rowBytes > regularBytes / 2;
-    Page page = new Page(index, isOversized ? rowBytes + PADDING_BYTES : regularBytes);
-    pageAddresses[index] = account.allocateBytes(page.byteCount);
+    int byteCount = isOversized ? rowBytes + PADDING_BYTES : regularBytes;
+    pageAddresses[index] = account.allocateBytes(byteCount);
+    int stampBytes = RowStamps.countBytes(isOversized ? 1 : byteCount);
+    Page page = new Page(index, pageAddresses[index], byteCount, stampBytes);
     pages[index] = page;
     usedPageIndexes.set(index);
     pagesByAge.addLast(page);
@@ -295,8 +310,17 @@ public final class RowArena {
     return freedPageCount;
   }
 
-  public void forEachRowOfPage(int pageIndex, IntConsumer action) {
-    forEachRowOfPage(Objects.requireNonNull(pages[pageIndex]), action);
+  /**
+   * Like {@link RowStamps#findRows}, for live rows, which it loads into the CPU cache in groups.
+   */
+  void forEachStampedRow(int pageIndex, int minSequence, int maxSequence, IntConsumer action) {
+    IntStream.Builder builder = IntStream.builder();
+    RowStamps.findRows(Objects.requireNonNull(pages[pageIndex]), minSequence, maxSequence, builder);
+    int[] rows = builder.build().toArray();
+    for (int index = 0; index < rows.length && rowCount > 0; index++) {
+      if (index % SCAN_ROW_COUNT == 0) prefetchListedRows(rows, index, rows.length);
+      if (!Rows.hasAnyFlag(getAddress(rows[index]), Rows.DEAD)) action.accept(rows[index]);
+    }
   }
 
   private void forEachRowOfPage(Page page, IntConsumer action) {

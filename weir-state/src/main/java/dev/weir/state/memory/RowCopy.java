@@ -9,7 +9,7 @@ package dev.weir.state.memory;
  */
 public record RowCopy(
     RowArena rows, int sequence, boolean copiesTombstones, boolean removesTombstones) {
-  /** Copies a row and makes it a row of {@link #sequence}. Returns false if it is to be removed. */
+  /** Copies a row, and returns false if it is to be removed. */
   boolean copyRow(long address) {
     int flags = Rows.getFlags(address);
     int valueLength = Rows.getValueLength(address);
@@ -17,7 +17,6 @@ public record RowCopy(
     if (exists || (copiesTombstones && (flags & Rows.STORED) != 0)) {
       rows.appendChange(address, valueLength);
     }
-    Rows.setSequence(address, sequence);
     Rows.setFlags(address, exists ? flags | Rows.STORED : flags & ~Rows.STORED);
     return exists || !removesTombstones || (flags & Rows.MARKED) != 0;
   }

@@ -12,6 +12,10 @@ public final class RowSorter implements AutoCloseable {
   /** The longest range that is sorted in a heap array. */
   private static final int MAX_BUFFER_LENGTH = 1 << 16;
 
+  /** A shorter range is sorted by comparisons. */
+  private static final int MIN_RADIX_LENGTH = 128;
+
+  private static final int BYTE_VALUE_COUNT = 1 << Byte.SIZE;
   private static final int PREFETCH_COUNT = 32;
 
   private final RowArena arena;
@@ -101,9 +105,8 @@ public final class RowSorter implements AutoCloseable {
     if (isAscending(start, end)) return;
     int count = end - start;
     if (count <= buffer.length) {
-      for (int index = 0; index < count; index++) buffer[index] = getItem(start + index);
-      Arrays.sort(buffer, 0, count);
-      for (int index = 0; index < count; index++) setItem(start + index, buffer[index]);
+      if (count < MIN_RADIX_LENGTH) sortByComparison(start, count);
+      else sortByRadix(start, count);
       return;
     }
     long minimum = Long.MAX_VALUE;
@@ -123,6 +126,39 @@ public final class RowSorter implements AutoCloseable {
     }
     sortItems(start, boundary);
     sortItems(boundary, end);
+  }
+
+  private void sortByComparison(int start, int count) {
+    for (int index = 0; index < count; index++) buffer[index] = getItem(start + index);
+    Arrays.sort(buffer, 0, count);
+    for (int index = 0; index < count; index++) setItem(start + index, buffer[index]);
+  }
+
+  /** Sorts by each byte of the digits, from the lowest, alternately into the buffer and back. */
+  private void sortByRadix(int start, int count) {
+    int[] indexes = new int[Integer.BYTES * BYTE_VALUE_COUNT];
+    for (int index = start; index < start + count; index++) {
+      long item = getItem(index);
+      for (int pass = 0; pass < Integer.BYTES; pass++) indexes[getBucket(item, pass)]++;
+    }
+    for (int bucket = 0, sum = 0; bucket < indexes.length; bucket++) {
+      if (bucket % BYTE_VALUE_COUNT == 0) sum = 0;
+      sum += indexes[bucket];
+      indexes[bucket] = sum - indexes[bucket];
+    }
+    for (int pass = 0; pass < Integer.BYTES; pass += 2) {
+      for (int index = start; index < start + count; index++) {
+        long item = getItem(index);
+        buffer[indexes[getBucket(item, pass)]++] = item;
+      }
+      for (int index = 0; index < count; index++)
+        setItem(start + indexes[getBucket(buffer[index], pass + 1)]++, buffer[index]);
+    }
+  }
+
+  private static int getBucket(long item, int pass) {
+    int value = (int) ((item ^ Long.MIN_VALUE) >>> (Integer.SIZE + pass * Byte.SIZE));
+    return pass * BYTE_VALUE_COUNT + (value & (BYTE_VALUE_COUNT - 1));
   }
 
   /** Rows with equal digits, such as those of one time, are usually in order already. */

@@ -5,6 +5,7 @@ import static dev.weir.state.memory.Rows.MARKED;
 import static dev.weir.state.memory.Rows.TOMBSTONE;
 
 import dev.weir.api.codec.LittleEndian;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.memory.RowArena.Page;
 import dev.weir.state.table.EntryKey;
 import java.util.Arrays;
@@ -44,6 +45,9 @@ public final class RowTable {
 
   /** The target of the frozen rows, until all are copied. */
   private @Nullable RowCopy copy;
+
+  /** No clean row that has a value has a lower sequence number. */
+  private int minSequence = Integer.MAX_VALUE;
 
   public RowTable(MemoryBudget.Account account) {
     this.account = account;
@@ -207,6 +211,7 @@ public final class RowTable {
       markedRows.replaceRow(row, newRow);
       dueRows.replaceRow(row, newRow);
     }
+    RowStamps.stampRow(arena.getPage(newRow), newRow, Rows.getSequence(address));
     index.replaceRow(hash, row, newRow);
     arena.freeRow(row);
     return newRow;
@@ -237,6 +242,38 @@ public final class RowTable {
             bytes, offset, NativeMemory.getLong(Rows.getKeyAddress(address) + offset));
       }
     }
+  }
+
+  /** Records the snapshot that stored {@code row}, or 0 if that is unknown. */
+  public void setSequence(int row, int sequence) {
+    Rows.setSequence(arena.getAddress(row), sequence);
+    RowStamps.stampRow(arena.getPage(row), row, sequence);
+    minSequence = Math.min(minSequence, sequence);
+  }
+
+  /**
+   * Visits a page's clean rows that have a value and a sequence number of at most {@code
+   * maxSequence}, and some of its other rows.
+   */
+  public void forEachOldRow(int pageIndex, int maxSequence, IntConsumer action) {
+    arena.forEachStampedRow(pageIndex, minSequence, maxSequence, action);
+  }
+
+  /** Declares that all rows up to {@code sequence} are dirty, which narrows later searches. */
+  public void retireSequences(int sequence) {
+    minSequence = Math.max(minSequence, sequence + 1);
+  }
+
+  /** Returns at most {@code maxCount} rows, which {@code seed} and their hashes select. */
+  public int[] sampleRows(int maxCount, int seed) {
+    int[] rows = new int[Math.min(maxCount, getRowCount())];
+    for (int count = 0, position = (int) KeyGroups.hashLongKey(seed);
+        count < rows.length;
+        position++) {
+      int row = (int) index.getSlot(position);
+      if (row != NO_ROW) rows[count++] = row;
+    }
+    return rows;
   }
 
   public void setDirty(int row) {
@@ -314,9 +351,13 @@ public final class RowTable {
   }
 
   private int copyRow(int row) {
-    if (Objects.requireNonNull(copy).copyRow(arena.getAddress(row))) return row;
-    removeRow(row);
-    return NO_ROW;
+    RowCopy target = Objects.requireNonNull(copy);
+    if (!target.copyRow(arena.getAddress(row))) {
+      removeRow(row);
+      return NO_ROW;
+    }
+    setSequence(row, target.sequence());
+    return row;
   }
 
   /** Copies some frozen rows, and returns whether none is left. */

@@ -73,7 +73,7 @@ public final class Rows {
     return NativeMemory.getInt(address + SEQUENCE_OFFSET);
   }
 
-  public static void setSequence(long address, int sequence) {
+  static void setSequence(long address, int sequence) {
     NativeMemory.putInt(address + SEQUENCE_OFFSET, sequence);
   }
 

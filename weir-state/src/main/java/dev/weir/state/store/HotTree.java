@@ -125,7 +125,7 @@ final class HotTree {
 
   /** Records that the clean {@code row} is an entry of the snapshot {@code sequence}. */
   void markStored(int row, int sequence) {
-    Rows.setSequence(table.getAddress(row), sequence);
+    table.setSequence(row, sequence);
     Rows.addFlag(table.getAddress(row), Rows.STORED);
   }
 
@@ -164,7 +164,7 @@ final class HotTree {
 
   private int insertStoredRow(EntryKey key, byte[] value, int valueLength) {
     int row = table.writeRow(NO_ROW, key, value, 0, valueLength);
-    if (valueLength != Rows.TOMBSTONE) Rows.addFlag(table.getAddress(row), Rows.STORED);
+    if (valueLength != Rows.TOMBSTONE) markStored(row, 0);
     return row;
   }
 
@@ -273,7 +273,7 @@ final class HotTree {
             .max()
             .orElse(0);
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
-    // A scan costs time in proportion to the whole table.
+    // A scan reads the stamps of the whole table.
     unscannedBytes += getChangedBytes();
     needsScan = isResident && keepsRuns && unscannedBytes >= table.getLiveBytes() / 4;
     if (needsScan || !keepsRuns) unscannedBytes = 0;
@@ -302,7 +302,8 @@ final class HotTree {
           new RetirementScan(
               table,
               RetirementScan.findBoundaries(coldReader.getRuns(treeId)),
-              (frozenBytes - retiredBytes) / 4);
+              (frozenBytes - retiredBytes) / 4,
+              frozenSequence);
     }
     if (!scan.scanPage()) return false;
     long dirtyBytes = table.getDirtyBytes();

@@ -18,6 +18,8 @@ import java.util.List;
  * the scan with no result.
  */
 final class RetirementScan {
+  private static final int SAMPLE_ROW_COUNT = 1024;
+
   private final RowTable table;
   private final RowArena arena;
   private final int[] pageIndexes;
@@ -32,7 +34,7 @@ final class RetirementScan {
   private int rowCount;
 
   /** Starts a scan of a table that has no frozen rows. */
-  RetirementScan(RowTable table, int[] boundaries, long maxBytes) {
+  RetirementScan(RowTable table, int[] boundaries, long maxBytes, int seed) {
     this.table = table;
     this.boundaries = boundaries;
     this.maxBytes = maxBytes;
@@ -41,6 +43,16 @@ final class RetirementScan {
     freedPageCount = arena.getFreedPageCount();
     groupBytes = new long[boundaries.length];
     groupCount = boundaries.length;
+    excludeLargeGroups(seed);
+  }
+
+  /** Excludes the groups that exceed {@link #maxBytes} by half in a sample, without a scan. */
+  private void excludeLargeGroups(int seed) {
+    int[] sample = table.sampleRows(SAMPLE_ROW_COUNT, seed);
+    long maxSampleBytes = 3 * maxBytes * sample.length / Math.max(1, 2L * table.getRowCount());
+    for (int row : sample) countRow(row, maxSampleBytes);
+    Arrays.fill(groupBytes, 0);
+    totalBytes = 0;
   }
 
   /** Returns, in ascending order, the sequence numbers that end a run and lie inside none. */
@@ -60,7 +72,8 @@ final class RetirementScan {
   boolean scanPage() {
     if (arena.getFreedPageCount() != freedPageCount) groupCount = 0;
     if (groupCount > 0 && scannedPageCount < pageIndexes.length) {
-      arena.forEachRowOfPage(pageIndexes[scannedPageCount++], this::visitRow);
+      table.forEachOldRow(
+          pageIndexes[scannedPageCount++], boundaries[groupCount - 1], this::visitRow);
     }
     return groupCount == 0 || scannedPageCount == pageIndexes.length;
   }
@@ -73,6 +86,7 @@ final class RetirementScan {
       if (!Rows.hasAnyFlag(address, Rows.DEAD) && isInRetiredGroup(address))
         table.setDirty(rows[index]);
     }
+    table.retireSequences(boundaries[groupCount - 1]);
     return boundaries[groupCount - 1];
   }
 
@@ -81,13 +95,21 @@ final class RetirementScan {
   }
 
   private void visitRow(int row) {
-    long address = arena.getAddress(row);
-    if (Rows.hasAnyFlag(address, Rows.DIRTY) || !isInRetiredGroup(address)) return;
+    if (!countRow(row, maxBytes)) return;
     if (rowCount == rows.length) rows = Arrays.copyOf(rows, rowCount * 2);
     rows[rowCount++] = row;
+  }
+
+  /**
+   * Returns whether {@code row} is in a group, and excludes the groups beyond {@code limitBytes}.
+   */
+  private boolean countRow(int row, long limitBytes) {
+    long address = arena.getAddress(row);
+    if (Rows.hasAnyFlag(address, Rows.DIRTY) || !isInRetiredGroup(address)) return false;
     int index = Arrays.binarySearch(boundaries, Rows.getSequence(address));
     groupBytes[index < 0 ? -index - 1 : index] += Rows.getRowBytes(address);
     totalBytes += Rows.getRowBytes(address);
-    while (totalBytes > maxBytes) totalBytes -= groupBytes[--groupCount];
+    while (totalBytes > limitBytes) totalBytes -= groupBytes[--groupCount];
+    return true;
   }
 }

@@ -27,6 +27,7 @@ public final class BitPacking {
   private static final byte TAG = 0;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final int MAX_HEADER_VALUE = 0xFFFF;
+  private static final long HIGH_BITS = 0x8080808080808080L;
 
   private BitPacking() {}
 
@@ -89,15 +90,15 @@ public final class BitPacking {
     byte[] packed = output.getArray();
     long word = 0;
     int bitCount = 0;
-    for (int offset = startOffset; offset < endOffset; offset += stride) {
-      long bits = Long.compress(LittleEndian.getLong(bytes, offset), mask);
+    for (int index = 0; index < count; index++) {
+      long bits = Long.compress(LittleEndian.getLong(bytes, startOffset + index * stride), mask);
       word |= bits << bitCount;
       LittleEndian.putLong(packed, packedOffset, word);
       // All ones if the word is full. A branch on that would be unpredictable.
       long isFull = -((bitCount + width) >>> 6);
       word = (word & ~isFull) | (bits >>> 1 >>> (Long.SIZE - 1 - bitCount) & isFull);
       packedOffset += Long.BYTES & (int) isFull;
-      bitCount = (bitCount + width) % Long.SIZE;
+      bitCount = (bitCount + width) & (Long.SIZE - 1);
     }
     LittleEndian.putLong(packed, packedOffset, word);
     output.truncateTo(output.getLength() - Long.BYTES);
@@ -108,19 +109,11 @@ public final class BitPacking {
   }
 
   private static void writeSparseWord(long word, ByteArrayOutput output) {
-    int startOffset = output.reserveBytes(1 + Long.BYTES);
-    byte[] bytes = output.getArray();
-    int offset = startOffset + 1;
-    int flags = 0;
-    for (int index = 0; index < Long.BYTES; index++) {
-      int value = (int) (word >>> (index * Byte.SIZE)) & 0xFF;
-      int isNonZero = -value >>> 31;
-      bytes[offset] = (byte) value;
-      offset += isNonZero;
-      flags |= isNonZero << index;
-    }
-    bytes[startOffset] = (byte) flags;
-    output.truncateTo(offset);
+    int offset = output.reserveBytes(1 + Long.BYTES);
+    long flags = (((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS;
+    output.getArray()[offset] = (byte) Long.compress(flags, HIGH_BITS);
+    LittleEndian.putLong(output.getArray(), offset + 1, Long.compress(word, (flags >>> 7) * 0xFF));
+    output.truncateTo(offset + 1 + Long.bitCount(flags));
   }
 
   /**

@@ -68,6 +68,9 @@ public final class RunWriter {
 
   private int uniformEntryOffset;
 
+  /** At most 8: 1 for the shared length, 2 for the key's length and 5 for the value's. */
+  private int uniformHeaderBytes;
+
   /**
    * Creates a writer.
    *
@@ -122,7 +125,8 @@ public final class RunWriter {
         && sequence == previousSequence
         && keyLength == previousKey.getLength()
         && valueLength == previousValueLength) {
-      if (uniformEntryCount++ == 0) uniformEntryOffset = block.getLength();
+      if (uniformEntryCount++ > 0) return addUniformEntry(key, valueLength);
+      uniformEntryOffset = block.getLength();
       sharedLength = 0;
     } else {
       uniformEntryCount = -1;
@@ -138,6 +142,21 @@ public final class RunWriter {
       minSequence = Math.min(minSequence, sequence);
       maxSequence = Math.max(maxSequence, sequence);
     }
+    if (uniformEntryCount == 1) uniformHeaderBytes = block.getLength() - uniformEntryOffset;
+    return writeKey(key, sharedLength, valueLength);
+  }
+
+  /** Copies the header of the block's first uniform entry. With its key, that has over 8 bytes. */
+  private int addUniformEntry(EntryKey key, int valueLength) {
+    int offset = block.reserveBytes(Long.BYTES);
+    byte[] bytes = block.getArray();
+    LittleEndian.putLong(bytes, offset, LittleEndian.getLong(bytes, uniformEntryOffset));
+    block.truncateTo(offset + uniformHeaderBytes);
+    return writeKey(key, 0, valueLength);
+  }
+
+  private int writeKey(EntryKey key, int sharedLength, int valueLength) {
+    int keyLength = key.getLength();
     if (keyLength - sharedLength == Long.BYTES) {
       block.writeLong(LittleEndian.getLong(key.getBytes(), sharedLength));
     } else {
