@@ -43,6 +43,10 @@ public final class JsonRowEncoder<T> {
     return columns.length;
   }
 
+  public boolean isInteger(int columnIndex) {
+    return columns[columnIndex] instanceof Column.OfLong<T>;
+  }
+
   /** Returns the bytes before a column's value, or for the column count those that end a row. */
   public byte[] getDelimiter(int columnIndex) {
     return delimiters[columnIndex].clone();

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordEncoder<T> {
   private static final String CHECKPOINT_HEADER = "checkpoint";
-  private static final int USUAL_KEY_LENGTH_SIZE = 1;
 
   private final JsonRowEncoder<T> valueEncoder;
   private final @Nullable Column<T> keyColumn;
@@ -63,11 +62,7 @@ public final class RecordEncoder<T> {
 
   void writeKey(T row, ByteArrayOutput output) {
     switch (keyColumn) {
-      case Column.OfLong<T> column -> {
-        int lengthOffset = output.reserveBytes(USUAL_KEY_LENGTH_SIZE);
-        JsonRowEncoder.writeLong(column.getter().applyAsLong(row), output);
-        Varints.fillLengthPrefix(output, lengthOffset, USUAL_KEY_LENGTH_SIZE);
-      }
+      case Column.OfLong<T> column -> writeIntegerKey(column.getter().applyAsLong(row), output);
       case Column.OfString<T> column -> writeText(column.getter().apply(row), output);
       case Column.OfDouble<T> column ->
           writeText(Double.toString(column.getter().applyAsDouble(row)), output);
@@ -75,6 +70,13 @@ public final class RecordEncoder<T> {
           writeText(Boolean.toString(column.getter().test(row)), output);
       case null -> BatchBuilder.writeField(null, output);
     }
+  }
+
+  static void writeIntegerKey(long key, ByteArrayOutput output) {
+    int lengthOffset = output.reserveBytes(1);
+    JsonRowEncoder.writeLong(key, output);
+    output.getArray()[lengthOffset] =
+        (byte) Varints.encodeVarint(output.getLength() - lengthOffset - 1, 1);
   }
 
   private static void writeText(String text, ByteArrayOutput output) {

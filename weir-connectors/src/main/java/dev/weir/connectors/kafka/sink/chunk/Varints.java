@@ -1,10 +1,13 @@
 package dev.weir.connectors.kafka.sink.chunk;
 
 import dev.weir.api.codec.ByteArrayOutput;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Writes Kafka's zigzag varints, for values that are not negative. */
 final class Varints {
+  private static final int MAX_SIZE = 5;
+  private static final long VALUE_BITS = 0x7F_7F7F_7F7FL;
+  private static final long CONTINUATION_BITS = 0x8080_8080L;
+
   private Varints() {}
 
   static void writeVarint(int value, ByteArrayOutput output) {
@@ -29,14 +32,20 @@ final class Varints {
   }
 
   static int getVarintSize(int value) {
-    return ByteUtils.sizeOfUnsignedVarint(value << 1);
+    // The number of bits, with the sign's, is divided by 7 and rounded up.
+    return (Integer.SIZE + 7 - Integer.numberOfLeadingZeros(value)) * 37 >>> 8;
+  }
+
+  /** Returns the {@code size} bytes of the varint as a little-endian word. */
+  static long encodeVarint(int value, int size) {
+    return Long.expand((long) value << 1, VALUE_BITS)
+        | (CONTINUATION_BITS >>> (Byte.SIZE * (MAX_SIZE - size)));
   }
 
   private static void putVarint(int value, byte[] bytes, int offset) {
-    int remainingBits = value << 1;
-    for (; (remainingBits & ~0x7f) != 0; remainingBits >>>= 7) {
-      bytes[offset++] = (byte) (remainingBits | 0x80);
-    }
-    bytes[offset] = (byte) remainingBits;
+    int size = getVarintSize(value);
+    long word = encodeVarint(value, size);
+    for (int index = 0; index < size; index++)
+      bytes[offset + index] = (byte) (word >>> (index * Byte.SIZE));
   }
 }
