@@ -129,11 +129,16 @@ public final class RowArena {
     return count;
   }
 
-  /** Loads some of {@code rows} from {@code start} on into the CPU cache; returns their count. */
+  /** Loads some of {@code rows} from {@code start} on, and their stamps; returns their count. */
   int prefetchListedRows(int[] rows, int start, int end) {
     int count = Math.min(end - start, scanAddresses.length);
     for (int i = 0; i < count; i++) scanAddresses[i] = getAddress(rows[start + i]);
     NativeMemory.prefetchRanges(scanAddresses, count, getPrefetchBytes());
+    // A store that misses the cache would hold up all later ones, such as those of a callback.
+    for (int i = 0; i < count; i++)
+      scanAddresses[i] =
+          RowStamps.getAddress(getPage(rows[start + i]), rows[start + i]) & -Long.BYTES;
+    NativeMemory.prefetchRanges(scanAddresses, count, Long.BYTES);
     return count;
   }
 

@@ -25,10 +25,13 @@ final class RowStamps {
   }
 
   static void stampRow(RowArena.Page page, int row, int sequence) {
-    int bitIndex = RowArena.getBitIndex(row);
     NativeMemory.putByte(
-        page.stampsAddress + bitIndex / 2,
-        (bitIndex << HALF_SHIFT) | PRESENT | (sequence & SEQUENCE_MASK));
+        getAddress(page, row),
+        (RowArena.getBitIndex(row) << HALF_SHIFT) | PRESENT | (sequence & SEQUENCE_MASK));
+  }
+
+  static long getAddress(RowArena.Page page, int row) {
+    return page.stampsAddress + RowArena.getBitIndex(row) / 2;
   }
 
   /**
