@@ -46,9 +46,9 @@ final class Lz4BlockWriter {
   void addSequence(int offset, int count, int distance, int matchLength) {
     if (sequenceCount == sequences.length) sequences = Arrays.copyOf(sequences, 2 * sequenceCount);
     sequences[sequenceCount++] =
-        (long) offset << OFFSET_SHIFT
-            | (long) distance << DISTANCE_SHIFT
-            | (long) count << LENGTH_BITS
+        ((long) offset << OFFSET_SHIFT)
+            | ((long) distance << DISTANCE_SHIFT)
+            | ((long) count << LENGTH_BITS)
             | matchLength;
   }
 
@@ -84,9 +84,9 @@ final class Lz4BlockWriter {
       int offset = (int) (sequence >>> OFFSET_SHIFT);
       int matchToken = Math.min(excess, MAX_TOKEN_LENGTH);
       if (count < MAX_TOKEN_LENGTH) {
-        output[position++] = (byte) (count << 4 | matchToken);
+        output[position++] = (byte) ((count << 4) | matchToken);
       } else {
-        output[position] = (byte) (MAX_TOKEN_LENGTH << 4 | matchToken);
+        output[position] = (byte) ((MAX_TOKEN_LENGTH << 4) | matchToken);
         position = writeExtension(count, output, position + 1);
         if (count > WORD_COPY_BYTES) System.arraycopy(literals, offset, output, position, count);
       }

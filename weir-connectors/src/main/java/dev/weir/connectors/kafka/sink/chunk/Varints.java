@@ -33,7 +33,7 @@ final class Varints {
 
   static int getVarintSize(int value) {
     // The number of bits, with the sign's, is divided by 7 and rounded up.
-    return (Integer.SIZE + 7 - Integer.numberOfLeadingZeros(value)) * 37 >>> 8;
+    return ((Integer.SIZE + 7 - Integer.numberOfLeadingZeros(value)) * 37) >>> 8;
   }
 
   /** Returns the {@code size} bytes of the varint as a little-endian word. */
