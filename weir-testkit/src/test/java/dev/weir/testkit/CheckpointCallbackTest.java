@@ -120,6 +120,17 @@ final class CheckpointCallbackTest {
   }
 
   @Test
+  void runsCallbackBeforeBarrierForShuffledUpserts() {
+    JobResult result =
+        createHarness(_ -> {}, counts -> counts.writeShuffledUpserts("copy", Count.class, "key"))
+            .runJob();
+
+    assertThat(result.getRows("copy"))
+        .hasSize(KEY_COUNT)
+        .containsExactlyInAnyOrderElementsOf(result.getRows("counts"));
+  }
+
+  @Test
   void haltsIfCallbackEmitsToShuffle() {
     JobHarness harness =
         createHarness(

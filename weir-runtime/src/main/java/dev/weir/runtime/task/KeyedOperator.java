@@ -71,7 +71,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     } catch (Exception exception) {
       throw OperatorException.attributeTo(node.name(), exception);
     }
-    hasReadOnlyCallback = function.isCheckpointCallbackReadOnly();
+    // A shuffled row must precede the barrier.
+    hasReadOnlyCallback = function.isCheckpointCallbackReadOnly() && !chain.shufflesUpserts();
     isWindow =
         function instanceof SlidingWindowOperator || function instanceof SessionWindowOperator;
     keyCodec = node.partitioning().keyCodec();

@@ -161,6 +161,10 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   private boolean scanSavedKeys() {
+    if (orderedInput != null) {
+      if (!deferred.isEmpty()) return false;
+      orderedInput.moveToLastSequence();
+    }
     return !tables.isLoading() && savedKeys.runStep(checkpoint, !inbox.isEmpty());
   }
 

@@ -12,6 +12,7 @@ import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.graph.SummationNode;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.Pace;
@@ -52,6 +53,7 @@ public final class OperatorChain {
   private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
   private long appliedLimitBytes;
+  private boolean shufflesUpserts;
   private @Nullable KeyedContext<?, ?> keyedContext;
 
   OperatorChain(TaskEnvironment environment, int stage, int task) {
@@ -63,6 +65,10 @@ public final class OperatorChain {
   /** Names the head of a keyed stage, whose current key the upsert rows must hold. */
   void setKeyedContext(KeyedContext<?, ?> context) {
     keyedContext = context;
+  }
+
+  boolean shufflesUpserts() {
+    return shufflesUpserts;
   }
 
   RecordPosition getPosition() {
@@ -238,6 +244,7 @@ public final class OperatorChain {
                     .isOrdered(environment.plan().getStage(nodeIndex))),
             node.partitioning());
     writers.add(writer);
+    shufflesUpserts |= UpsertShuffle.isShuffleName(node.name());
     return record -> {
       try {
         writer.writeRecord(record);

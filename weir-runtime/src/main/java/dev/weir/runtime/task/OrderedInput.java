@@ -117,7 +117,7 @@ final class OrderedInput {
     TaskMeter.Sample start = startSample;
     if (start == null) return;
     startSample = null;
-    owner.position.sequence = merger.getLastSequence();
+    moveToLastSequence();
     if (frontier > owner.position.frontier) {
       owner.position.frontier = frontier;
       owner.flushProgress();
@@ -133,6 +133,11 @@ final class OrderedInput {
             progress.frontier() - appliedFrontier, merger.getLimitBytes() / 2);
     appliedFrontier = progress.frontier();
     statusConsumer.accept(new OrderStatus(0, appliedFrontier, windowSize, owner.stage, owner.task));
+  }
+
+  /** Orders what the task emits next after all records so far. None of them may be deferred. */
+  void moveToLastSequence() {
+    owner.position.sequence = merger.getLastSequence();
   }
 
   /** Returns to the frontier of {@code barrier}, before the task forwards it. */

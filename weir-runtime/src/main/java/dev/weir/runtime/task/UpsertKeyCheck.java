@@ -55,7 +55,10 @@ final class UpsertKeyCheck<T> {
       keyClass = key.getClass();
     }
     for (int index = 0; index < pairs.size(); index++) {
-      if (!pairs.get(index).hasEqualValues(key, row)) throw createHalt();
+      ColumnPair<T> pair = pairs.get(index);
+      if (!pair.hasEqualValues(key, row))
+        throw createHalt(
+            "the column " + pair.rowColumn().name() + " differs from the function's key");
     }
   }
 
@@ -82,7 +85,7 @@ final class UpsertKeyCheck<T> {
         freeParts.remove(part);
       }
     }
-    if (!freeParts.isEmpty()) throw createHalt();
+    if (!freeParts.isEmpty()) throw createHalt("it has fewer key columns than the function's key");
     return result;
   }
 
@@ -103,17 +106,18 @@ final class UpsertKeyCheck<T> {
             case UUID _ -> format.withUuid("", UUID.class::cast);
             case Record record ->
                 (RowFormat<Object>) (RowFormat<?>) RowFormat.forRecord(record.getClass());
-            default -> throw createHalt();
+            default -> throw createHalt("no column type matches the function's key");
           })
           .columns();
     } catch (ConfigurationException _) {
-      throw createHalt();
+      throw createHalt("no column type matches the function's key");
     }
   }
 
-  private JobHaltedException createHalt() {
+  private JobHaltedException createHalt(String cause) {
     return new JobHaltedException(
-        "The key columns %s of the upsert stream %s do not hold the key of the function that writes it, so two tasks could write one upsert key. Upgrade to a job that calls writeShuffledUpserts instead of writeUpserts, or writeUpsertsByDerivedKey if those columns determine that key."
-            .formatted(schema.keyColumns().stream().map(Column::name).toList(), schema.name()));
+        "Cannot confirm that one task writes each key of the upsert stream %s: %s. Upgrade to a job that calls writeUpsertsByDerivedKey instead of writeUpserts if the key columns %s hold or determine that key, and writeShuffledUpserts otherwise."
+            .formatted(
+                schema.name(), cause, schema.keyColumns().stream().map(Column::name).toList()));
   }
 }
