@@ -20,3 +20,26 @@ readings through a job, which for 30 million meters and 3,360 windows each is 10
 | Export rows | JSON where it gives the same value again, otherwise Base64 | Base64 beside readable fields: an edit of those would be ignored without a word |
 
 The first version of an import always replaced the input. For an export that would have counted the whole topic twice, so an import now keeps positions if it has any.
+
+## Speed
+
+The target was 2 million windows per CPU-second on generated history. **It is missed by half.** These runs had four vCPUs of an idle machine, took turns, and count the whole process:
+
+| Path | Windows | CPU seconds of three runs | Million windows per CPU-second |
+| --- | --- | --- | --- |
+| Aging through `weir run`, at 2600439c | 48 million | 111, 124, 119 | 0.39 to 0.43 |
+| Import | 48 million | 67, 67, 61 | 0.71 to 0.78 |
+| Import | 403 million | 546, 401, 392 | 0.74 to 1.03 |
+
+The slow large run spent 161 s in the kernel, the others 25 s. The figures below are single runs on an overloaded machine.
+
+- Looking up keys in batches, and storing each row's time so that the sort need not decode it, took the samples of 48 million windows from 5,806 to 3,253. The young generation shrank in the same step.
+- A young generation of 10 GB cost up to 44 s of page faults. One of 512 MB cost 10 s of pauses, because the sort's growing arrays were promoted. The sort now reuses one buffer. 16 MB, and the worker's allocation prefetch, gained nothing.
+- What remains is flat: no method has more than 6%. The time map's hash table and its sort take about a third of the Java time, and a writer that bypassed them would need its own reads. That was not built, because it would not reach the target alone.
+- 18 million windows as CSV, sorted by meter, took 73 CPU-s with a heap of 256 MB and 408 MB resident. Their empty `reading_mask` cell misses the decoder's path for integers.
+  Their export took 98 CPU-s, and its import 112.
+
+## Faults that tests found
+
+- `weir run --from-import` could not be repeated, because a job with state refuses any origin. The command now omits the origin that its job has started from.
+- An export after a kill took the job record's last published checkpoint, although the sink already had the next. The record cannot know that, so the export is refused.

@@ -53,7 +53,11 @@ final class ExportCommand extends CheckpointCommand {
       description = "An empty directory.")
   private Path outputPath = Path.of("");
 
-  @Option(names = "--savepoint", paramLabel = "N", description = "Export this savepoint instead.")
+  @Option(
+      names = "--savepoint",
+      paramLabel = "N",
+      description =
+          "Export this savepoint, or the last saved checkpoint of a job that is not running.")
   private @Nullable Long savepoint;
 
   @Option(names = "--shard", paramLabel = "I", description = "This process's index, from 0.")
@@ -131,17 +135,19 @@ final class ExportCommand extends CheckpointCommand {
 
   @Override
   String selectManifest(CheckpointLocation location) {
-    String name =
-        savepoint == null
-            ? location.publishedManifest()
-            : location.savepointManifests().get(savepoint);
+    if (savepoint == null && !location.unpublishedManifests().isEmpty())
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "The job has saved checkpoint %1$d, and only its output knows whether that is published. Resume the job first, or export that checkpoint with --savepoint %1$d."
+              .formatted(location.checkpoint()));
+    if (savepoint == null) return location.manifestObject();
+    String name = location.savepointManifests().get(savepoint);
     if (name != null) return name;
+    if (savepoint == location.checkpoint()) return location.manifestObject();
     throw new CommandException(
         ExitCode.NOT_FOUND,
-        savepoint == null
-            ? "The job has published no checkpoint"
-            : "The job has no savepoint %d; it has %s"
-                .formatted(savepoint, location.savepointManifests().keySet()));
+        "The job has no savepoint %d; it has %s"
+            .formatted(savepoint, location.savepointManifests().keySet()));
   }
 
   @Override

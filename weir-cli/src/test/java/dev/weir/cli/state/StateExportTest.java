@@ -117,6 +117,20 @@ class StateExportTest extends ProcessTest {
             "large 124750 {CARD=499} %s null".formatted(LongStream.range(0, 500).boxed().toList()));
   }
 
+  @Test
+  void refusesCheckpointWhosePublicationIsUnknown() throws Exception {
+    Files.writeString(directory.resolve("trigger"), "TRANSACTION_COMMITTED kill");
+    weir.tryCommand(
+        "run meter --input generate://?meters=10&rounds=3 --output output --directory state --checkpoint-interval 100ms --fault-trigger trigger");
+    assertThat(CountingJobFiles.listCheckpoints(output)).hasSize(1);
+
+    String export = "state export meter --directory state --output export";
+    Weir.Outcome refusal = weir.tryCommand(export);
+    refusal.assertFailure(3, "only its output knows");
+    String advice = refusal.error().replaceFirst("(?s).*( --savepoint \\d+).*", "$1");
+    assertThat(weir.runCommand(export + advice)).contains("Exported checkpoint");
+  }
+
   private JsonNode getJob(int index) throws Exception {
     return weir.readJson("status --cluster cluster").path("jobs").path(index);
   }

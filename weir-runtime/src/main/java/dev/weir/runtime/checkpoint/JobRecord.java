@@ -139,7 +139,6 @@ public record JobRecord(
   /** Requires an accepted job, which has a saved manifest. */
   public CheckpointLocation locateLatestCheckpoint() {
     CheckpointRef saved = Objects.requireNonNull(checkpoints.saved());
-    CheckpointRef published = checkpoints.unpublished().isEmpty() ? saved : checkpoints.published();
     Map<Long, String> savepointManifests = new TreeMap<>();
     checkpoints
         .savepoints()
@@ -149,7 +148,6 @@ public record JobRecord(
         saved.checkpoint(),
         saved.manifestObject(),
         checkpoints.unpublished().stream().map(CheckpointRef::manifestObject).toList(),
-        published == null ? null : published.manifestObject(),
         savepointManifests);
   }
 

@@ -3,14 +3,12 @@ package dev.weir.runtime.control;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint manifest: {@code manifestObject} is relative to {@code jobPrefix} in the snapshot
  * store.
  *
  * @param unpublishedManifests the manifests of the saved checkpoints that are not published yet
- * @param publishedManifest that of the state which the output has reached, or null if there is none
  * @param savepointManifests by checkpoint
  */
 public record CheckpointLocation(
@@ -18,7 +16,6 @@ public record CheckpointLocation(
     long checkpoint,
     String manifestObject,
     List<String> unpublishedManifests,
-    @Nullable String publishedManifest,
     Map<Long, String> savepointManifests) {
   public CheckpointLocation {
     unpublishedManifests = Objects.requireNonNullElse(unpublishedManifests, List.of());
