@@ -11,7 +11,7 @@ P5's two intervals hold without faults at a 10 s interval, but not always at sho
 
 ## The check of one-second checkpoints
 
-This check was independent of the work on the engine. Its recorder, models and plan are in `deploy/check`; [docs/testing.md](../docs/testing.md#the-independent-check)
+This check was independent of the work on the engine. Its recorder, models and plan are in `deploy/check`; [docs/engine-tests.md](../docs/engine-tests.md#the-independent-check)
 lists what it checks for each promise. **At `d563988` the plan passed, in one run.** At `60a21bc` the same plan and seed failed, because of finding 1.
 With those rows left out, that record passes every check. The checker was made faster in between; its version of `60a21bc` also accepts the new record.
 
