@@ -61,6 +61,27 @@ final class JobDeletionTest {
   }
 
   @Test
+  void refusesSavepointThatIsVerifiedAfterDeletion() {
+    run.runScript(
+        () -> {
+          String id = getId(JOB_NAME);
+          run.cancelJob();
+          List<CompletableFuture<?>> results =
+              run.sendRequest(
+                  control ->
+                      CompletableFuture.completedFuture(
+                          List.<CompletableFuture<?>>of(
+                              control.createSavepoint(JOB_NAME),
+                              control.deleteJob(JOB_NAME, RequestTag.NONE))));
+          run.sleepFor(DELAY);
+
+          assertThat(results.getFirst().exceptionNow()).hasMessageContaining("is deleted");
+          assertThat(listObjects(id)).isEmpty();
+          assertThat(run.readRecord().checkpoints().savepoints()).isEmpty();
+        });
+  }
+
+  @Test
   void completesDeletionAfterFailover() {
     run.runScript(
         () -> {

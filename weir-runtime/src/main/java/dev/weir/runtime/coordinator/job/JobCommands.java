@@ -203,6 +203,11 @@ public final class JobCommands {
   }
 
   private JobRecord checkNotDeleted(JobRecord record) {
+    return checkNotDeleted(record, jobId);
+  }
+
+  /** Returns {@code record} if it still belongs to the job {@code jobId}. */
+  static JobRecord checkNotDeleted(JobRecord record, String jobId) {
     if (!record.isDeleted() && record.id().equals(jobId)) return record;
     throw createRefusal(
         "The job %s is deleted, and its name is in use until its objects are gone. Jobs that started from its savepoints may still read them: %s. Choose another --name."

@@ -28,10 +28,12 @@ public final class JobSavepoints {
 
   private final JobController controller;
   private final JobContext job;
+  private final String jobId;
 
   public JobSavepoints(JobController controller) {
     this.controller = controller;
     job = controller.getContext();
+    jobId = job.getRecord().id();
   }
 
   /** A job that is not running keeps its latest saved checkpoint. */
@@ -95,7 +97,7 @@ public final class JobSavepoints {
         .updateRecord(
             record ->
                 transition
-                    .apply(record, savepoint.checkpoint())
+                    .apply(JobCommands.checkNotDeleted(record, jobId), savepoint.checkpoint())
                     .withCheckpoints(record.checkpoints().withSavepoint(savepoint)))
         .thenApply(_ -> savepoint.checkpoint());
   }
@@ -117,8 +119,9 @@ public final class JobSavepoints {
                 job.store()
                     .updateRecord(
                         record ->
-                            record.withCheckpoints(
-                                record.checkpoints().withoutSavepoint(checkpoint))));
+                            JobCommands.checkNotDeleted(record, jobId)
+                                .withCheckpoints(
+                                    record.checkpoints().withoutSavepoint(checkpoint))));
   }
 
   /** Precedes the removal of {@code savepoints} from the record. */
