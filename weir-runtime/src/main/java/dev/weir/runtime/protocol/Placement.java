@@ -22,14 +22,6 @@ public record Placement(List<WorkerAddress> workers, List<Integer> taskOwners) {
   }
 
   /**
-   * Returns the index of the worker that writes a shard of a shared transaction. Its tasks stage a
-   * part of the shard or all of it, since shards and tasks divide the key hashes in the same way.
-   */
-  public int findShardWriter(int shardIndex, int shardCount) {
-    return taskOwners.get(findTask(2 * shardIndex + 1, 2 * shardCount));
-  }
-
-  /**
    * Returns the task that stands for item {@code index} of {@code count} partitions or shards,
    * which are spread evenly.
    */

@@ -1,5 +1,6 @@
 package dev.weir.runtime.publish;
 
+import dev.weir.runtime.protocol.ShardAssignment;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
@@ -27,6 +28,7 @@ public final class OutputSender implements StagedOutput.PackListener {
   private static final long MAX_RECEIVED_BYTES = 32 << 20;
 
   private final Command.Deploy deployment;
+  private final ShardAssignment assignment;
   private final BooleanSupplier hasSharedTransactions;
   private final BiConsumer<String, List<ByteBuffer>> transport;
   private long checkpoint;
@@ -38,6 +40,7 @@ public final class OutputSender implements StagedOutput.PackListener {
       BooleanSupplier hasSharedTransactions,
       BiConsumer<String, List<ByteBuffer>> transport) {
     this.deployment = deployment;
+    assignment = new ShardAssignment(deployment.placement(), deployment.shardCounts());
     this.hasSharedTransactions = hasSharedTransactions;
     this.transport = transport;
   }
@@ -50,7 +53,7 @@ public final class OutputSender implements StagedOutput.PackListener {
     SortedMap<Integer, List<StagedPart>> partsByWriter = new TreeMap<>();
     for (StagedPart part : parts) {
       int shardCount = Objects.requireNonNull(deployment.shardCounts().get(part.shard().stream()));
-      int writerIndex = isShared ? placement.findShardWriter(part.shard().index(), shardCount) : 0;
+      int writerIndex = isShared ? assignment.getWriter(part.shard()) : 0;
       if (writerIndex != deployment.workerIndex()
           && reserveBytes(objectCheckpoint, part.length(), isShared ? shardCount : 1)) {
         partsByWriter.computeIfAbsent(writerIndex, _ -> new ArrayList<>()).add(part);

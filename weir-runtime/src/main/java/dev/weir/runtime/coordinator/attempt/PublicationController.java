@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator.attempt;
 
+import dev.weir.runtime.protocol.ShardAssignment;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -216,14 +217,13 @@ final class PublicationController {
   private void assignShards() {
     CheckpointManifest current = Objects.requireNonNull(manifest);
     SortedMap<Integer, List<StagedPart>> partsByWorker = new TreeMap<>();
+    ShardAssignment assignment = new ShardAssignment(placement, current.shape().shardCounts());
     for (StagedPart part : current.output()) {
-      int shardCount =
-          Objects.requireNonNull(current.shape().shardCounts().get(part.shard().stream()));
       partsByWorker
           .computeIfAbsent(
               sharedHandle == null
                   ? 0
-                  : placement.findShardWriter(part.shard().index(), shardCount),
+                  : assignment.getWriter(part.shard()),
               _ -> new ArrayList<>())
           .add(part);
     }

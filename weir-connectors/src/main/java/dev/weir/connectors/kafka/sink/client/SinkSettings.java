@@ -20,7 +20,12 @@ public record SinkSettings(
     long acceptedLossCheckpoint,
     long acceptedRepeatCheckpoint) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
-  private static final int MAX_DEFAULT_PARTITION_COUNT = 64;
+
+  /** It divides the usual parallelisms, so that each worker writes only the rows of its tasks. */
+  private static final int SMALL_CLUSTER_PARTITION_COUNT = 8;
+
+  private static final int MAX_SMALL_CLUSTER_BROKER_COUNT = 4;
+  private static final int PARTITIONS_PER_BROKER = 3;
   private static final int MAX_PARTITION_COUNT = 1024;
   private static final Duration MIN_TRANSACTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_TRANSACTION_TIMEOUT = Duration.ofDays(1);
@@ -73,17 +78,17 @@ public record SinkSettings(
   }
 
   /**
-   * Returns the partition count of a stream's topic that does not exist yet. Each partition costs
-   * every commit a replicated write and a marker, and about two for each broker balance the load.
+   * Returns the partition count of a stream's topic that does not exist yet. Kafka places
+   * leaders and replicas evenly only if it is a multiple of {@code brokerCount}. A partition's
+   * batches are replicated one at a time, but each partition also costs every commit a marker.
    */
   public int choosePartitionCount(int parallelism, int brokerCount) {
-    int balancedCount =
-        Math.max(2 * MIN_DEFAULT_PARTITION_COUNT, Integer.highestOneBit(4 * brokerCount - 1));
-    return partitionCount.orElse(
-        Math.clamp(
-            Math.min(parallelism, balancedCount),
-            MIN_DEFAULT_PARTITION_COUNT,
-            MAX_DEFAULT_PARTITION_COUNT));
+    if (partitionCount.isPresent()) return partitionCount.get();
+    int maxCount = Math.clamp(parallelism, MIN_DEFAULT_PARTITION_COUNT, MAX_PARTITION_COUNT);
+    if (brokerCount <= MAX_SMALL_CLUSTER_BROKER_COUNT)
+      return Math.min(maxCount, SMALL_CLUSTER_PARTITION_COUNT);
+    if (maxCount < brokerCount) return maxCount;
+    return brokerCount * Math.min(maxCount / brokerCount, PARTITIONS_PER_BROKER);
   }
 
   private static boolean parseSync(String text) {
