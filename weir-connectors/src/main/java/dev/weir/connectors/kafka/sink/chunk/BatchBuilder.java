@@ -145,12 +145,17 @@ public final class BatchBuilder implements AutoCloseable {
     }
     batch.write(compressed, 0, length);
     recordCount += blockRecordCount;
+    flushedByteCount = completedByteCount + uncompressedBytes;
     addCompletedBytes(uncompressedBytes);
   }
 
-  /** Doubles the buffer, which would otherwise be copied each time that it grows by a tenth. */
+  /**
+   * Doubles the buffer, up to a full batch. It would otherwise be copied each time that it grows by a tenth.
+   */
   private void reserveBatchBytes(int byteCount) {
-    if (batch.remaining() < byteCount) batch.ensureRemaining(batch.position() + byteCount);
+    if (batch.remaining() >= byteCount) return;
+    batch.ensureRemaining(
+        byteCount + Math.clamp(targetBytes - batch.position(), 0, batch.position()));
   }
 
   boolean isFull() {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchIterator {
   public static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** The room for the row that fills a batch, so that few batches need a split. */
+  private static final int MAX_MARGIN_BYTES = 64 << 10;
+
   private static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
 
   /** A bound on the headers of a batch and of its compressed stream. */
@@ -82,13 +85,20 @@ public final class BatchIterator {
     if (rows != null) rows.appendRecords(builder);
   }
 
-  /** The margin holds the row that fills the builder, so that few batches need a split. */
+  /**
+   * By default a follower fetches {@link #MAX_BATCH_BYTES} of a partition at a time, and discards an
+   * incomplete batch at the end. So a batch nearly fills that size.
+   */
   private BatchBuilder createBuilder() {
-    int topicBytes = Math.max(1, Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES) / 4 * 3);
+    int topicBytes = subtractMargin(Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES));
     return new BatchBuilder(
         compression,
-        Math.clamp(maxBatchBytes.getAsInt() / 4 * 3L, 1, topicBytes),
-        topic.isRecompressed() ? topicBytes : MAX_UNCOMPRESSED_BYTES);
+        Math.min(subtractMargin(maxBatchBytes.getAsInt()), topicBytes),
+        topic.isRecompressed() ? Math.min(topicBytes, Math.max(1, topic.maxMessageBytes() / 4 * 3)) : MAX_UNCOMPRESSED_BYTES);
+  }
+
+  private static int subtractMargin(int byteCount) {
+    return Math.max(1, byteCount - Math.min(byteCount / 4, MAX_MARGIN_BYTES));
   }
 
   private void enqueueWithinLimit(BatchBuilder builder) {
