@@ -1,5 +1,7 @@
 package dev.weir.connectors.kafka.sink;
 
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.Ports;
 import java.io.DataInputStream;
@@ -54,6 +56,7 @@ public final class RequestProxy implements AutoCloseable {
   private final AtomicReference<Rule> nextRule = new AtomicReference<>();
   private final Queue<Socket> heldClients = new ConcurrentLinkedQueue<>();
   private final Queue<ApiKeys> requestKeys = new ConcurrentLinkedQueue<>();
+  private volatile Consumer<ProduceRequest> produceObserver;
   private volatile int brokerPort;
   private volatile Duration largeFrameDuration = Duration.ZERO;
   private volatile int maxRequestBytes = Integer.MAX_VALUE;
@@ -124,6 +127,11 @@ public final class RequestProxy implements AutoCloseable {
     return Stream.generate(requestKeys::poll).takeWhile(Objects::nonNull).toList();
   }
 
+  /** Passes each produce request to {@code observer}, even if it is then lost. Null ends that. */
+  void setProduceObserver(Consumer<ProduceRequest> observer) {
+    produceObserver = observer;
+  }
+
   /** Spreads each large request and response over {@code duration}, as a slow link does. */
   public void setLargeFrameDuration(Duration duration) throws IOException {
     server.setReceiveBufferSize(16 << 10); // A large buffer would acknowledge a request at once.
@@ -164,6 +172,7 @@ public final class RequestProxy implements AutoCloseable {
       while (true) {
         byte[] request = readFrame(client);
         requestKeys.add(ApiKeys.forId(ByteBuffer.wrap(request).getShort()));
+        observeRequest(ByteBuffer.wrap(request));
         Rule rule = nextRule.get();
         if (rule != null
             && rule.apiKey().id == ByteBuffer.wrap(request).getShort()
@@ -183,6 +192,14 @@ public final class RequestProxy implements AutoCloseable {
     } catch (IOException _) {
       // One side has closed its connection, and now both are closed.
     }
+  }
+
+  private void observeRequest(ByteBuffer request) {
+    Consumer<ProduceRequest> observer = produceObserver;
+    if (observer == null) return;
+    RequestHeader header = RequestHeader.parse(request);
+    if (header.apiKey() == ApiKeys.PRODUCE)
+      observer.accept(ProduceRequest.parse(new ByteBufferAccessor(request), header.apiVersion()));
   }
 
   private byte[] editResponse(byte[] request, byte[] response) {

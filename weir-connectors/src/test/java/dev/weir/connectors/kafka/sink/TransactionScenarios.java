@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
@@ -203,6 +204,26 @@ abstract class TransactionScenarios {
       }
     }
     output.assertPublished(LongStream.rangeClosed(1, checkpoint).toArray());
+  }
+
+  /** The fourth request is lost, so a new leader might lack the second and third batch too. */
+  @Test
+  void repeatsBatchesThatOnlyTheLeaderHasAcknowledged() throws Exception {
+    TestOutput output = prepareOutput("direct");
+    output.limitBatchSize(getAdmin());
+    List<Integer> acksValues = new CopyOnWriteArrayList<>();
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      SinkTransaction transaction = output.writeCheckpoint(session, 2, 0);
+      getProxy().setProduceObserver(request -> acksValues.add((int) request.acks()));
+      var _ = getProxy().injectFault(ApiKeys.PRODUCE, Fault.DROP_REQUEST, 3);
+      output.writeShards(transaction, 2, 0, 1);
+      getProxy().setProduceObserver(null);
+      output.writeShards(transaction, 2, 1, TestOutput.SHARD_COUNT);
+      transaction.commitTransaction();
+    }
+    assertThat(acksValues).startsWith(-1, 1, 1, 1, -1, -1, -1).endsWith(-1);
+    output.assertPublished(1, 2);
   }
 
   /** The only broker leads all partitions. */

@@ -65,6 +65,11 @@ public final class BatchIterator {
     return readyBatches.poll();
   }
 
+  /** Returns whether {@link #readBatch} has another batch. */
+  public boolean hasBatch() throws IOException {
+    return !readyBatches.isEmpty() || hasInput();
+  }
+
   private boolean hasInput() throws IOException {
     if (nextChunk == null && (rows == null || !rows.hasRows()) && !isInputFinished) {
       rows = null;

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink.writer;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -38,15 +39,31 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * Sends one transaction's batches to some partitions. A request carries one batch for each of a
  * broker's partitions, and several requests are in flight.
  *
- * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch keeps its
- * sequence number when it is sent again, and no more batches of a partition are unacknowledged than
+ * <p>A broker reads no further request of a connection while one waits for the replicas. So most
+ * batches are only <em>acknowledged</em> by the leader, and a later request that waits for the
+ * replicas <em>confirms</em> them (model/produce.pml).
+ *
+ * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch is kept
+ * until it is confirmed, and has the same sequence number when it is sent again. No more batches of a partition are unconfirmed than
  * a broker deduplicates, so a retry on any leader neither repeats nor reorders records.
  */
 final class ProducePipeline {
   private static final short ACKS_ALL = -1;
+  private static final short ACKS_LEADER = 1;
+
+  /** A broker recognizes this many of a producer's latest batches. */
+  private static final int DEDUPLICATED_COUNT = 5;
 
   /** A broker handles one request of a connection while the next batch is encoded and sent. */
   private static final int MAX_UNACKNOWLEDGED_COUNT = 2;
+
+  /** The batches of all concurrent writes take at most a third of the limit of staged output. */
+  private static final int MAX_UNCONFIRMED_COUNT =
+      Math.clamp(
+          HeapBudget.STAGED_OUTPUT.getLimitBytes()
+              / (3L * BatchSender.MAX_CONCURRENCY * BatchIterator.MAX_BATCH_BYTES),
+          MAX_UNACKNOWLEDGED_COUNT,
+          DEDUPLICATED_COUNT);
 
   private final RetryingClient client;
   private final TransactionHandle transaction;
@@ -60,7 +77,7 @@ final class ProducePipeline {
   private record SentRequest(
       Node broker,
       PendingResponse<ProduceResponse> pending,
-      int largestBatchBytes,
+      boolean awaitsReplicas, int largestBatchBytes,
       long startNanos) {}
 
   /** The batches of one partition. */
@@ -68,13 +85,22 @@ final class ProducePipeline {
     final Shard shard;
     final BatchIterator batches;
 
-    /** Sealed batches, oldest first. The first {@link #sentCount} are in flight. */
-    final List<ByteBuffer> unacknowledgedBatches = new ArrayList<>();
+    /**
+     * Sealed batches, oldest first. Of the first {@link #sentCount}, all but {@link
+     * #acknowledgedCount} are in flight.
+     */
+    final List<ByteBuffer> unconfirmedBatches = new ArrayList<>();
 
     int sentCount;
+    int acknowledgedCount;
+
+    /** How many of the oldest batches were sent before a failure. */
+    int repeatedCount;
+
+    boolean hasReadLastBatch;
     int sequence;
     long firstOffset = -1;
-    boolean isAcknowledged;
+    boolean isFirstConfirmed;
 
     PartitionQueue(Shard shard, BatchIterator batches) {
       this.shard = shard;
@@ -82,24 +108,57 @@ final class ProducePipeline {
     }
 
     void readBatches() throws IOException {
-      // A broker that has no state for a producer accepts any sequence number, so it would accept
-      // the second batch after refusing the first. The first batch therefore travels alone.
-      int maxCount = isAcknowledged ? MAX_UNACKNOWLEDGED_COUNT : 1;
-      while (unacknowledgedBatches.size() < maxCount) {
+      while (unconfirmedBatches.size()
+          < Math.min(getWindowCount(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT)) {
         ByteBuffer batch = batches.readBatch();
         if (batch == null) return;
         BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
         sequence =
             DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
-        unacknowledgedBatches.add(batch);
+        unconfirmedBatches.add(batch);
+        hasReadLastBatch = !batches.hasBatch();
       }
     }
 
-    void recordAcknowledgement(long baseOffset) {
-      if (!isAcknowledged) firstOffset = baseOffset;
-      isAcknowledged = true;
-      unacknowledgedBatches.removeFirst();
-      sentCount--;
+    /**
+     * A broker that has no state for a producer accepts any sequence number, so it would accept the
+     * second batch after refusing or losing the first. The first batch therefore travels alone.
+     */
+    int getWindowCount() {
+      return isFirstConfirmed ? MAX_UNCONFIRMED_COUNT : 1;
+    }
+
+    boolean canSendBatch() {
+      return sentCount
+          < Math.min(unconfirmedBatches.size(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
+    }
+
+    /**
+     * Returns whether the next batch to send must wait for the replicas. A repeated one does, so
+     * that each successful request is progress and retries end.
+     */
+    boolean needsConfirmation() {
+      return sentCount < repeatedCount
+          || sentCount == getWindowCount() - 1
+          || (hasReadLastBatch && sentCount == unconfirmedBatches.size() - 1);
+    }
+
+    void recordAcknowledgement(long baseOffset, boolean isConfirmation) {
+      acknowledgedCount++;
+      if (!isConfirmation) return;
+      if (!isFirstConfirmed) firstOffset = baseOffset;
+      isFirstConfirmed = true;
+      unconfirmedBatches.subList(0, acknowledgedCount).clear();
+      sentCount -= acknowledgedCount;
+      repeatedCount = Math.max(0, repeatedCount - acknowledgedCount);
+      acknowledgedCount = 0;
+    }
+
+    /** A new leader may lack the batches that its predecessor has acknowledged. */
+    void recordFailure() {
+      repeatedCount = Math.max(repeatedCount, sentCount);
+      sentCount = 0;
+      acknowledgedCount = 0;
     }
   }
 
@@ -131,7 +190,7 @@ final class ProducePipeline {
     while (true) {
       for (PartitionQueue queue : queues.values()) queue.readBatches();
       List<TopicPartition> partitions =
-          listPartitions(queue -> !queue.unacknowledgedBatches.isEmpty());
+          listPartitions(queue -> !queue.unconfirmedBatches.isEmpty());
       if (partitions.isEmpty()) break;
       try {
         client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
@@ -162,13 +221,14 @@ final class ProducePipeline {
       // A retry has had a response: the leaders' metadata, or an error code.
       if (isRetry) sizeLimit.recordResponse();
       isRetry = false;
-      ProduceResponse response = awaitResponse(requests.remove());
+      SentRequest request = requests.remove();
+      ProduceResponse response = awaitResponse(request);
       PartitionProduceResponse refusal = null;
       for (var topic : response.data().responses()) {
         for (PartitionProduceResponse result : topic.partitionResponses()) {
           if (result.errorCode() == Errors.NONE.code()) {
             getQueue(new TopicPartition(topic.name(), result.index()))
-                .recordAcknowledgement(result.baseOffset());
+                .recordAcknowledgement(result.baseOffset(), request.awaitsReplicas());
           } else {
             refusal = result;
           }
@@ -177,10 +237,10 @@ final class ProducePipeline {
       if (refusal != null) KafkaErrors.checkErrorCode(refusal.errorCode(), refusal.errorMessage());
       return response;
     } catch (IOException | KafkaException exception) {
-      // The next attempt sends all unacknowledged batches again.
+      // The next attempt sends all unconfirmed batches again.
       isRetry = true;
       requests.clear();
-      queues.values().forEach(queue -> queue.sentCount = 0);
+      queues.values().forEach(PartitionQueue::recordFailure);
       throw exception;
     }
   }
@@ -204,7 +264,7 @@ final class ProducePipeline {
   private void sendBatches() throws IOException {
     while (true) {
       List<TopicPartition> partitions =
-          listPartitions(queue -> queue.sentCount < queue.unacknowledgedBatches.size());
+          listPartitions(PartitionQueue::canSendBatch);
       if (partitions.isEmpty()) return;
       client.groupByLeader(partitions).forEach(this::sendRequest);
     }
@@ -213,9 +273,11 @@ final class ProducePipeline {
   private void sendRequest(Node leader, List<TopicPartition> partitions) {
     Map<String, List<PartitionProduceData>> batchesByTopic = new LinkedHashMap<>();
     int largestBatchBytes = 0;
+    boolean awaitsReplicas =
+        partitions.stream().map(this::getQueue).anyMatch(PartitionQueue::needsConfirmation);
     for (TopicPartition partition : partitions) {
       PartitionQueue queue = getQueue(partition);
-      ByteBuffer batch = queue.unacknowledgedBatches.get(queue.sentCount++);
+      ByteBuffer batch = queue.unconfirmedBatches.get(queue.sentCount++);
       largestBatchBytes = Math.max(largestBatchBytes, batch.limit());
       batchesByTopic
           .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
@@ -227,7 +289,7 @@ final class ProducePipeline {
     ProduceRequestData request =
         new ProduceRequestData()
             .setTransactionalId(transaction.transactionalId())
-            .setAcks(ACKS_ALL)
+            .setAcks(awaitsReplicas ? ACKS_ALL : ACKS_LEADER)
             .setTimeoutMs((int) RetryingClient.REQUEST_TIMEOUT.toMillis());
     batchesByTopic.forEach(
         (topic, batches) ->
@@ -242,7 +304,7 @@ final class ProducePipeline {
                 ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
                 ProduceResponse.class,
                 RetryingClient.REQUEST_TIMEOUT);
-    requests.add(new SentRequest(leader, pending, largestBatchBytes, System.nanoTime()));
+    requests.add(new SentRequest(leader, pending, awaitsReplicas, largestBatchBytes, System.nanoTime()));
   }
 
   private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {
