@@ -1,5 +1,7 @@
 package dev.weir.testkit.verification;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.weir.testkit.verification.CopyingCluster.interceptMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +55,23 @@ final class SlowSinkTest {
             assertThat(run.getStatus().message())
                 .contains("limits the rate", "Checkpoints wait for the sink")
                 .doesNotContain("credit"));
+  }
+
+  /** A checkpoint that waited in the queue for a whole publication would make it three. */
+  @ParameterizedTest
+  @ValueSource(strings = {"writeShards", "commitTransaction"})
+  void lagsByAboutTwoPublications(String slowMethodName) {
+    CopyingCluster run = new CopyingCluster(2);
+    delayTransactions(run, slowMethodName, WRITE_TIME);
+    runJob(
+        run,
+        600,
+        () -> {
+          for (int index = 0; index < 200; index++) {
+            run.sleepFor(Duration.ofMillis(100));
+            assertThat(run.getStatus().lagMillis()).isLessThan(WRITE_TIME.toMillis() * 5 / 2);
+          }
+        });
   }
 
   /** Runs {@code script} in the middle of the input. */

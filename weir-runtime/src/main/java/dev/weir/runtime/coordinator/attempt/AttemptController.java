@@ -50,6 +50,8 @@ public final class AttemptController {
   private static final int MAX_UNPUBLISHED_COUNT = 2;
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration WAKE_UP_TOLERANCE = Duration.ofMillis(10);
+
   private final JobContext job;
   private final AttemptId id;
   private final Placement placement;
@@ -72,6 +74,8 @@ public final class AttemptController {
   private boolean isSaveCheckRunning;
   private boolean isManifestDue;
   private boolean hasEndedTableLoad;
+  private boolean isWakeUpScheduled;
+  private long wakeUpNanos;
   private long nextCheckpoint;
   private int lastAcknowledgerIndex;
   private int pendingTickCount;
@@ -289,11 +293,29 @@ public final class AttemptController {
       return;
     if (pending != null) {
       triggerDelay.recordWait(TriggerDelay.Cause.SAVE, nowNanos);
-    } else if (record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT) {
+    } else if (record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
+        || defersTrigger(nowNanos)) {
       triggerDelay.recordWait(TriggerDelay.Cause.PUBLICATION, nowNanos);
     } else {
       triggerCheckpoint(record, savedManifest);
     }
+  }
+
+  /** Returns whether the trigger waits for the sink, and schedules the end of that wait. */
+  private boolean defersTrigger(long nowNanos) {
+    long delayNanos = schedule.computeDelayNanos(nextCheckpoint, publication.estimateRemainingNanos());
+    if (delayNanos == 0) return false;
+    if (!isWakeUpScheduled || nowNanos + delayNanos - wakeUpNanos < -WAKE_UP_TOLERANCE.toNanos()) {
+      isWakeUpScheduled = true;
+      wakeUpNanos = nowNanos + delayNanos;
+      loop.scheduleEvent(
+          Duration.ofNanos(delayNanos),
+          () -> {
+            isWakeUpScheduled = false;
+            advanceProtocol();
+          });
+    }
+    return true;
   }
 
   private void triggerCheckpoint(JobRecord record, CheckpointManifest saved) {
@@ -354,6 +376,7 @@ public final class AttemptController {
             () -> {
               job.leader().observeStep(ProtocolStep.CHECKPOINT_SAVED);
               pending = null;
+              schedule.recordSave(job.leader().getNanos());
               savedManifest = manifest;
               job.manifests().addManifest(ref, manifest);
               JobStatus.CheckpointStatus status =

@@ -32,6 +32,8 @@ final class CheckpointSchedule {
   private boolean hasTriggered;
   private boolean hasTriggeredCaughtUp;
   private long startNanos;
+  private long triggerNanos;
+  private long saveDurationNanos;
   private long dueNanos;
 
   /** {@code latency} is a recent checkpoint's time from trigger to publication, or zero. */
@@ -57,9 +59,24 @@ final class CheckpointSchedule {
   /** Starts the next interval, and returns its length. */
   Duration recordTrigger(long nowNanos) {
     hasTriggered = true;
+    triggerNanos = nowNanos;
     hasTriggeredCaughtUp = isCaughtUp();
     return startInterval(
         nowNanos, isRecovery && !hasTriggeredCaughtUp ? nowNanos - startNanos : intervalNanos);
+  }
+
+  void recordSave(long nowNanos) {
+    saveDurationNanos = nowNanos - triggerNanos;
+  }
+
+  /**
+   * Returns how long a due checkpoint should wait, so that it is saved just when the sink is free in
+   * {@code publicationNanos}. An earlier one would be published no sooner, and cover less input.
+   */
+  long computeDelayNanos(long checkpoint, long publicationNanos) {
+    return requestedCheckpoint >= checkpoint || finishedWorkers.cardinality() == workerCount
+        ? 0
+        : Math.max(0, publicationNanos - saveDurationNanos);
   }
 
   void recordIntake(int workerIndex, Report.IntakeChanged intake) {

@@ -49,7 +49,9 @@ final class PublicationController {
 
   private enum Phase {
     IDLE,
+    /** A retry's delay, or the record of a publication, is pending. */
     WAITING,
+    LOADING,
     BEGINNING,
     /** The transaction is open, and its checkpoint may not be saved yet. */
     BEGUN,
@@ -66,8 +68,10 @@ final class PublicationController {
   private final AttemptListener listener;
   private final RecoveryTrace trace;
   private final BitSet busyWriters = new BitSet();
+  private final PublicationEstimate estimate = new PublicationEstimate();
   private Phase phase = Phase.IDLE;
   private long tryNumber;
+  private long rowCount;
   private long beginNanos;
   private long writeNanos;
   private long commitNanos;
@@ -104,6 +108,21 @@ final class PublicationController {
     return Optional.ofNullable(outage);
   }
 
+  /** Predicts for how long the current publication continues. It is 0 once that is overdue. */
+  long estimateRemainingNanos() {
+    long nowNanos = job.leader().getNanos();
+    long writeDurationNanos = estimate.estimateWriteNanos(rowCount);
+    long remainingNanos =
+        switch (phase) {
+          case IDLE, WAITING -> 0;
+          case LOADING, BEGINNING, BEGUN -> writeDurationNanos + estimate.estimateCommitNanos();
+          case WRITING ->
+              writeNanos - nowNanos + writeDurationNanos + estimate.estimateCommitNanos();
+          case COMMITTING -> commitNanos - nowNanos + estimate.estimateCommitNanos();
+        };
+    return Math.max(0, remainingNanos);
+  }
+
   /** Returns a sentence on the longest step of the latest publication. */
   Optional<String> findLongestStep() {
     return Optional.ofNullable(longestStep);
@@ -112,7 +131,7 @@ final class PublicationController {
   /** Returns a sentence on the step that the current publication waits for. */
   Optional<String> findCurrentStep() {
     return switch (phase) {
-      case IDLE, WAITING, BEGUN -> Optional.empty();
+      case IDLE, WAITING, LOADING, BEGUN -> Optional.empty();
       case BEGINNING ->
           Optional.of("Worker %s begins its transaction.".formatted(getWorkerName(0)));
       case WRITING ->
@@ -155,7 +174,7 @@ final class PublicationController {
     if (log.unpublished().isEmpty()) return;
     if (phase == Phase.BEGUN) assignShards();
     if (phase != Phase.IDLE) return;
-    phase = Phase.WAITING;
+    phase = Phase.LOADING;
     job.manifests()
         .loadManifest(
             log.unpublished().getFirst(),
@@ -167,6 +186,7 @@ final class PublicationController {
 
   private void beginTransaction(CheckpointManifest next, CheckpointLog log) {
     manifest = next;
+    rowCount = next.output().stream().mapToLong(StagedPart::rowCount).sum();
     phase = Phase.BEGINNING;
     beginNanos = job.leader().getNanos();
     workers
@@ -190,7 +210,7 @@ final class PublicationController {
   }
 
   void handleReport(int workerIndex, Report.PublicationReport report) {
-    if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING) return;
+    if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING || phase == Phase.LOADING) return;
     switch (report) {
       case Report.PublicationBegun begun -> {
         sharedHandle = begun.sharedHandle();
@@ -254,6 +274,7 @@ final class PublicationController {
   }
 
   private void recordStepDurations() {
+    estimate.recordPublication(rowCount, commitNanos - writeNanos, job.leader().getNanos() - commitNanos);
     longestStep =
         commitNanos - writeNanos >= job.leader().getNanos() - commitNanos
             ? "The last writer was %s.".formatted(describeLastWriter())
