@@ -1,5 +1,6 @@
 package dev.weir.api.sink;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -10,6 +11,14 @@ public interface SinkTransaction extends ShardWriter {
    * transaction.
    */
   default Optional<byte[]> getSharedHandle() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the time after which the sink aborts a transaction, if there is one. While a job is
+   * behind, the engine lengthens the checkpoint interval to at most a thirtieth of it.
+   */
+  default Optional<Duration> findTimeout() {
     return Optional.empty();
   }
 

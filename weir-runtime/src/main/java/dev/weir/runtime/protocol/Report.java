@@ -161,9 +161,13 @@ public sealed interface Report {
     long tryNumber();
   }
 
-  /** The transaction is open. With {@code sharedHandle}, other workers can write to it. */
+  /**
+   * The transaction is open. With {@code sharedHandle}, other workers can write to it.
+   *
+   * @param timeoutMillis the time after which the sink aborts it, or {@link Long#MAX_VALUE}
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  record PublicationBegun(AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle)
+  record PublicationBegun(AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, long timeoutMillis)
       implements PublicationReport {}
 
   /**

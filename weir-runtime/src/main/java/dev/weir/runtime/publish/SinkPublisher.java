@@ -1,5 +1,6 @@
 package dev.weir.runtime.publish;
 
+import java.time.Duration;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
@@ -153,7 +154,7 @@ public final class SinkPublisher implements SessionContext {
               new Report.PublicationBegun(
                   deployment.attempt(),
                   command.tryNumber(),
-                  transaction.getSharedHandle().orElse(null)));
+                  transaction.getSharedHandle().orElse(null), transaction.findTimeout().map(Duration::toMillis).orElse(Long.MAX_VALUE)));
         });
   }
 

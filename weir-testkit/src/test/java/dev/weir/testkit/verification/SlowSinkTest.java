@@ -1,5 +1,12 @@
 package dev.weir.testkit.verification;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.ReadStatus;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import static dev.weir.testkit.verification.CopyingCluster.interceptMethod;
@@ -74,6 +81,53 @@ final class SlowSinkTest {
         });
   }
 
+  /** The reader reports a record that it cannot fetch for a minute. */
+  @ParameterizedTest
+  @CsvSource({"900, 4, 8", "30, 18, 21"})
+  void takesFewerCheckpointsDuringBacklogIfTheSinkHasTime(
+      int timeoutSeconds, long minCount, long maxCount) {
+    CopyingCluster run = new CopyingCluster(2);
+    AtomicBoolean hasBacklog = new AtomicBoolean(true);
+    run.source =
+        interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, original) ->
+                interceptMethod(
+                    SourceReader.class,
+                    interceptMethod(
+                        SourceReader.class,
+                        (SourceReader<?>) original.call(),
+                        "listEndOffsets",
+                        (_, _) -> List.of(new EndOffset(0, hasBacklog.get() ? 11 : 10, 0))),
+                    "readRecords",
+                    (_, read) -> {
+                      Object status = read.call();
+                      return hasBacklog.get() && status == ReadStatus.CAUGHT_UP
+                          ? ReadStatus.FETCHING
+                          : status;
+                    }));
+    delayTransactions(run, "commitTransaction", Duration.ofMillis(300));
+    interceptTransactions(run, "findTimeout", (_, _) -> Optional.of(Duration.ofSeconds(timeoutSeconds)));
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(40));
+          assertThat(countCheckpoints(run, Duration.ofSeconds(20))).isBetween(minCount, maxCount);
+
+          hasBacklog.set(false);
+          assertThat(countCheckpoints(run, Duration.ofSeconds(20))).isBetween(18L, 22L);
+        });
+  }
+
+  private static long countCheckpoints(CopyingCluster run, Duration duration) {
+    long firstCheckpoint = run.getStatus().latestCheckpoint();
+    run.sleepFor(duration);
+    return run.getStatus().latestCheckpoint() - firstCheckpoint;
+  }
+
   /** Runs {@code script} in the middle of the input. */
   private static void runJob(CopyingCluster run, int recordCount, Runnable script) {
     run.runScript(
@@ -87,6 +141,18 @@ final class SlowSinkTest {
   }
 
   private static void delayTransactions(CopyingCluster run, String methodName, Duration delay) {
+    interceptTransactions(run, "findSlowServer", (_, _) -> Optional.of(SLOW_SERVER));
+    interceptTransactions(
+        run,
+        methodName,
+        (_, original) -> {
+          run.sleepFor(delay);
+          return original.call();
+        });
+  }
+
+  private static void interceptTransactions(
+      CopyingCluster run, String methodName, CopyingCluster.Interceptor interceptor) {
     run.sink =
         interceptMethod(
             Sink.class,
@@ -100,15 +166,8 @@ final class SlowSinkTest {
                     (_, begin) ->
                         interceptMethod(
                             SinkTransaction.class,
-                            interceptMethod(
-                                SinkTransaction.class,
-                                (SinkTransaction) begin.call(),
-                                "findSlowServer",
-                                (_, _) -> Optional.of(SLOW_SERVER)),
+                            (SinkTransaction) begin.call(),
                             methodName,
-                            (_, original) -> {
-                              run.sleepFor(delay);
-                              return original.call();
-                            })));
+                            interceptor)));
   }
 }

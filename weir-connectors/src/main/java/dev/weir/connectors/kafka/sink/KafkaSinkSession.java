@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink;
 
+import java.time.Duration;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
@@ -338,6 +339,11 @@ final class KafkaSinkSession implements SinkSession {
     public Optional<byte[]> getSharedHandle() {
       // Other workers would not know which shards to skip.
       return isRepair ? Optional.empty() : writer.getSharedHandle();
+    }
+
+    @Override
+    public Optional<Duration> findTimeout() {
+      return Optional.of(Duration.ofMillis(coordinator.getTimeoutMillis()));
     }
 
     @Override

@@ -273,6 +273,12 @@ public final class AttemptController {
     return !hasEndedTableLoad && listSavedSources().stream().anyMatch(SourceSnapshot::isTable);
   }
 
+  /** Takes the age, at its trigger, of the oldest input that the published checkpoint left unread. */
+  public void recordBacklog(Duration backlogAge) {
+    schedule.recordBacklog(
+        backlogAge, job.history().estimateCheckpointLatency(), publication.getSinkTimeout());
+  }
+
   /** Triggers the next checkpoint as soon as possible. */
   public void requestCheckpoint() {
     schedule.requestCheckpoint(nextCheckpoint);

@@ -1,5 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
+import java.util.Collections;
+import java.util.List;
 import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
 import java.util.BitSet;
@@ -13,6 +15,9 @@ import java.util.BitSet;
  * raises it. So it is due when replay has covered that input, and at the latest after a steady
  * checkpoint's <em>latency</em>. Each later interval is as long as the replay so far
  * (journal/rollback.md).
+ *
+ * <p>A checkpoint costs a snapshot and a row for each changed key, however often the key changed. So
+ * while the job has a backlog, the interval may exceed the configured one (journal/checkpoint-pace.md).
  */
 final class CheckpointSchedule {
   /** The latency of a job of which this leader has published no checkpoint. */
@@ -20,6 +25,17 @@ final class CheckpointSchedule {
 
   /** The second checkpoint has the rest of the backlog, so it is slower than a steady one. */
   private static final double SECOND_LATENCY_FACTOR = 1.5;
+
+  /** A longer interval adds to the lag, so it is at most this part of the backlog's age. */
+  private static final int BACKLOG_DIVISOR = 4;
+
+  /** Beyond this many latencies, checkpoints take too little of the time to gain anything. */
+  private static final int MAX_LATENCIES_PER_INTERVAL = 10;
+
+  /** A publication may take many times as long as the reading of its input. */
+  private static final int SINK_TIMEOUT_DIVISOR = 30;
+
+  private static final Duration MAX_BACKLOG_INTERVAL = Duration.ofSeconds(30);
 
   private final long intervalNanos;
   private final long latencyNanos;
@@ -34,6 +50,7 @@ final class CheckpointSchedule {
   private long startNanos;
   private long triggerNanos;
   private long saveDurationNanos;
+  private long backlogIntervalNanos;
   private long dueNanos;
 
   /** {@code latency} is a recent checkpoint's time from trigger to publication, or zero. */
@@ -63,6 +80,18 @@ final class CheckpointSchedule {
     hasTriggeredCaughtUp = isCaughtUp();
     return startInterval(
         nowNanos, isRecovery && !hasTriggeredCaughtUp ? nowNanos - startNanos : intervalNanos);
+  }
+
+  /** Changes the length of the current interval too. */
+  void recordBacklog(Duration backlogAge, Duration latency, Duration sinkTimeout) {
+    backlogIntervalNanos =
+        Collections.min(
+                List.of(
+                    backlogAge.dividedBy(BACKLOG_DIVISOR),
+                    latency.multipliedBy(MAX_LATENCIES_PER_INTERVAL),
+                    sinkTimeout.dividedBy(SINK_TIMEOUT_DIVISOR),
+                    MAX_BACKLOG_INTERVAL))
+            .toNanos();
   }
 
   void recordSave(long nowNanos) {
@@ -100,11 +129,17 @@ final class CheckpointSchedule {
 
   /** While {@code hasPendingKeys}, the end of input is no cause: the scans request checkpoints. */
   boolean isDue(long checkpoint, long nowNanos, boolean hasPendingKeys) {
-    return nowNanos - dueNanos >= 0
+    return (nowNanos - dueNanos >= 0 && !isInBacklogInterval(nowNanos))
         || requestedCheckpoint >= checkpoint
         || (finishedWorkers.cardinality() == workerCount && !(hasPendingKeys && hasTriggered))
         || (isRecovery && !hasTriggered && workersAtReplayTarget.cardinality() == workerCount)
         || (!hasTriggeredCaughtUp && isCaughtUp());
+  }
+
+  private boolean isInBacklogInterval(long nowNanos) {
+    return hasTriggered
+        && !hasTriggeredCaughtUp
+        && nowNanos - triggerNanos < Math.min(backlogIntervalNanos, triggerNanos - startNanos);
   }
 
   private Duration startInterval(long nowNanos, long maxLengthNanos) {

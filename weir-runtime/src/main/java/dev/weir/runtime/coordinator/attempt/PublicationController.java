@@ -72,6 +72,7 @@ final class PublicationController {
   private Phase phase = Phase.IDLE;
   private long tryNumber;
   private long rowCount;
+  private Duration sinkTimeout = Duration.ZERO;
   private long beginNanos;
   private long writeNanos;
   private long commitNanos;
@@ -106,6 +107,11 @@ final class PublicationController {
 
   Optional<String> findOutage() {
     return Optional.ofNullable(outage);
+  }
+
+  /** Returns the timeout of the sink's transactions, or zero until one has begun. */
+  Duration getSinkTimeout() {
+    return sinkTimeout;
   }
 
   /** Predicts for how long the current publication continues. It is 0 once that is overdue. */
@@ -214,6 +220,7 @@ final class PublicationController {
     switch (report) {
       case Report.PublicationBegun begun -> {
         sharedHandle = begun.sharedHandle();
+        sinkTimeout = Duration.ofMillis(begun.timeoutMillis());
         trace.recordTransactionBegun(Objects.requireNonNull(manifest).checkpoint());
         phase = Phase.BEGUN;
         publishNext();

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Observes one job at each tick, for the parts of its status that need more than one moment, and
- * stores them for the next leader. It only reads the job, and no checkpoint or recovery waits for
+ * stores them for the next leader. It only reads the job and tells the attempt its backlog, and no checkpoint or recovery waits for
  * it. Runs in the leader's event loop.
  */
 public final class JobMonitor {
@@ -98,6 +98,7 @@ public final class JobMonitor {
     }
     if (store.isLoaded() && runningTickCount == 0) alignClock();
     if (store.isLoaded() && !trackPublication() && attempt != null) recordSamples();
+    if (attempt != null) attempt.recordBacklog(Duration.ofMillis(computeReadableBacklogMillis()));
     boolean isLagDue =
         runningTickCount % LONG_PERIOD_TICKS == SHORT_PERIOD_TICKS
             || (attempt != null
@@ -122,10 +123,13 @@ public final class JobMonitor {
   }
 
   boolean hasReadableBacklog() {
+    return computeReadableBacklogMillis() >= MIN_BACKLOG_MILLIS;
+  }
+
+  private long computeReadableBacklogMillis() {
     return findLagOrigin()
-            .map(origin -> lag.computeBacklogMillis(origin, /* includesUnobserved= */ false))
-            .orElse(0L)
-        >= MIN_BACKLOG_MILLIS;
+        .map(origin -> lag.computeBacklogMillis(origin, /* includesUnobserved= */ false))
+        .orElse(0L);
   }
 
   /** Returns the task, sink or channel that has limited the rate for some seconds. */

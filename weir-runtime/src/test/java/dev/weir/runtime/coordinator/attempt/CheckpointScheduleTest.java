@@ -1,5 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.runtime.protocol.AttemptId;
@@ -69,6 +71,52 @@ class CheckpointScheduleTest {
       now = now.plus(interval);
     }
     assertThat(intervalSeconds).containsExactly(1L, 2L, 4L, 8L, 10L, 10L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 5, 900, 100, 1", // The configured interval
+    "40, 5, 900, 100, 10", // A quarter of the backlog
+    "400, 2, 900, 100, 20", // Ten latencies
+    "400, 5, 90, 100, 3", // A thirtieth of the sink's timeout
+    "400, 5, 900, 4, 4", // The time since the start
+    "400, 5, 9000, 100, 30"
+  })
+  void backlogLengthensTheInterval(
+      int backlogSeconds,
+      int latencySeconds,
+      int timeoutSeconds,
+      int runningSeconds,
+      int expectedSeconds) {
+    CheckpointSchedule behind = new CheckpointSchedule(Duration.ofSeconds(1), LATENCY, true, 1);
+    behind.recordStart(-Duration.ofSeconds(runningSeconds).toNanos());
+    behind.recordTrigger(0);
+    behind.recordBacklog(
+        Duration.ofSeconds(backlogSeconds),
+        Duration.ofSeconds(latencySeconds),
+        Duration.ofSeconds(timeoutSeconds));
+
+    long dueNanos = Duration.ofSeconds(expectedSeconds).toNanos();
+    assertThat(behind.isDue(2, dueNanos - 1, false)).isFalse();
+    assertThat(behind.isDue(2, dueNanos, false)).isTrue();
+  }
+
+  @Test
+  void requestAndCatchingUpEndTheLongerInterval() {
+    schedule.recordStart(-Duration.ofHours(1).toNanos());
+    schedule.recordBacklog(Duration.ofHours(1), Duration.ofMinutes(1), Duration.ofHours(1));
+    schedule.recordTrigger(0);
+    schedule.requestCheckpoint(2);
+    assertThat(schedule.isDue(2, 0, false)).isTrue();
+
+    schedule.recordTrigger(0);
+    assertThat(schedule.isDue(3, INTERVAL.toNanos(), false)).isFalse();
+    schedule.recordIntake(0, CAUGHT_UP);
+    schedule.recordIntake(1, CAUGHT_UP);
+    assertThat(schedule.isDue(3, 0, false)).isTrue();
+
+    schedule.recordTrigger(0);
+    assertThat(schedule.isDue(4, INTERVAL.toNanos(), false)).isTrue();
   }
 
   @Test
