@@ -409,7 +409,8 @@ public final class BrokerClient implements AutoCloseable {
     long byteCount = 0;
     for (Connection connection : connectionsByAddress.values()) {
       recordPartialTransfer(connection);
-      byteCount += connection.sendQueue.getQueuedBytes();
+      // A response shows that its request has left the queue, whatever the last sample was.
+      if (!connection.sentRequests.isEmpty()) byteCount += connection.sendQueue.getQueuedBytes();
     }
     queuedByteCount = byteCount;
   }
