@@ -1,7 +1,7 @@
 package dev.weir.api.sink;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 
 /** The publication of one checkpoint. Nothing is visible before {@link #commitTransaction}. */

@@ -167,7 +167,8 @@ public sealed interface Report {
    * @param timeoutMillis the time after which the sink aborts it, or {@link Long#MAX_VALUE}
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record PublicationBegun(AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, long timeoutMillis)
+  record PublicationBegun(
+      AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, long timeoutMillis)
       implements PublicationReport {}
 
   /**

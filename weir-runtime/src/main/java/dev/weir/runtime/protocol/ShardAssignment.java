@@ -8,8 +8,9 @@ import java.util.Objects;
 /**
  * Assigns each shard of a shared transaction to the worker that writes it. Immutable.
  *
- * <p>Shards and tasks divide the key hashes in the same way, so a shard goes to a worker whose tasks
- * stage most of its rows, unless that worker already has its equal share of the stream's shards.
+ * <p>Shards and tasks divide the key hashes in the same way, so a shard goes to a worker whose
+ * tasks stage most of its rows, unless that worker already has its equal share of the stream's
+ * shards.
  */
 public final class ShardAssignment {
   private final Map<String, int[]> writersByStream = new HashMap<>();
@@ -48,10 +49,11 @@ public final class ShardAssignment {
   }
 
   /**
-   * Returns how much of a shard's hash range each worker's tasks own. In its unit, a task's range has
-   * the length {@code shardCount}.
+   * Returns how much of a shard's hash range each worker's tasks own. In its unit, a task's range
+   * has the length {@code shardCount}.
    */
-  private static Map<Integer, Long> measureOverlaps(Placement placement, int shard, int shardCount) {
+  private static Map<Integer, Long> measureOverlaps(
+      Placement placement, int shard, int shardCount) {
     long start = (long) shard * placement.getParallelism();
     long end = start + placement.getParallelism();
     Map<Integer, Long> overlapsByWorker = new HashMap<>();

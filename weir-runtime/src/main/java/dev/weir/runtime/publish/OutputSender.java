@@ -1,9 +1,9 @@
 package dev.weir.runtime.publish;
 
-import dev.weir.runtime.protocol.ShardAssignment;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.ShardAssignment;
 import dev.weir.state.storage.ObjectNames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

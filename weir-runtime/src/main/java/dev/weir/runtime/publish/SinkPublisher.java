@@ -1,6 +1,5 @@
 package dev.weir.runtime.publish;
 
-import java.time.Duration;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.CommitRecord;
@@ -22,6 +21,7 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +154,8 @@ public final class SinkPublisher implements SessionContext {
               new Report.PublicationBegun(
                   deployment.attempt(),
                   command.tryNumber(),
-                  transaction.getSharedHandle().orElse(null), transaction.findTimeout().map(Duration::toMillis).orElse(Long.MAX_VALUE)));
+                  transaction.getSharedHandle().orElse(null),
+                  transaction.findTimeout().map(Duration::toMillis).orElse(Long.MAX_VALUE)));
         });
   }
 

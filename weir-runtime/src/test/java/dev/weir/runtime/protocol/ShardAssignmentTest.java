@@ -26,7 +26,8 @@ class ShardAssignmentTest {
   @CsvSource({"512,128,120", "512,85,120", "512,200,36", "4,3,64", "1,1,8"})
   void assignsAtMostAnEqualShareToEachWorker(int parallelism, int workerCount, int shardCount) {
     List<Integer> taskOwners =
-        new ArrayList<>(IntStream.range(0, parallelism).mapToObj(task -> task % workerCount).toList());
+        new ArrayList<>(
+            IntStream.range(0, parallelism).mapToObj(task -> task % workerCount).toList());
     Collections.shuffle(taskOwners, new Random(1));
 
     Map<Integer, Long> shardCountsByWriter =
@@ -37,7 +38,8 @@ class ShardAssignmentTest {
         .isEqualTo(Math.ceilDiv(shardCount, workerCount));
   }
 
-  private static List<Integer> listWriters(List<Integer> taskOwners, int workerCount, int shardCount) {
+  private static List<Integer> listWriters(
+      List<Integer> taskOwners, int workerCount, int shardCount) {
     List<WorkerAddress> workers =
         IntStream.range(0, workerCount)
             .mapToObj(index -> new WorkerAddress("worker" + index, "id" + index, "address" + index))

@@ -1,23 +1,23 @@
 package dev.weir.testkit.verification;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.weir.api.source.Source;
-import dev.weir.api.source.SourceReader;
-import dev.weir.api.source.EndOffset;
-import dev.weir.api.source.ReadStatus;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.weir.testkit.verification.CopyingCluster.interceptMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The pace of checkpoints, and the status, while a publication takes longer than the interval. */
 final class SlowSinkTest {
@@ -109,7 +109,8 @@ final class SlowSinkTest {
                           : status;
                     }));
     delayTransactions(run, "commitTransaction", Duration.ofMillis(300));
-    interceptTransactions(run, "findTimeout", (_, _) -> Optional.of(Duration.ofSeconds(timeoutSeconds)));
+    interceptTransactions(
+        run, "findTimeout", (_, _) -> Optional.of(Duration.ofSeconds(timeoutSeconds)));
     run.runScript(
         () -> {
           run.addNumbers(10, Duration.ofMillis(1));

@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.sink;
 
-import java.time.Duration;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;

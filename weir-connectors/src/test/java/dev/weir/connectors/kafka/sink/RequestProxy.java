@@ -1,7 +1,5 @@
 package dev.weir.connectors.kafka.sink;
 
-import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.Ports;
 import java.io.DataInputStream;
@@ -25,7 +23,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;

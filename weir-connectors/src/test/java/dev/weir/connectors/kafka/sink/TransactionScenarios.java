@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.sink;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static dev.weir.connectors.kafka.sink.TestOutput.createCommit;
@@ -24,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;

@@ -273,7 +273,9 @@ public final class AttemptController {
     return !hasEndedTableLoad && listSavedSources().stream().anyMatch(SourceSnapshot::isTable);
   }
 
-  /** Takes the age, at its trigger, of the oldest input that the published checkpoint left unread. */
+  /**
+   * Takes the age, at its trigger, of the oldest input that the published checkpoint left unread.
+   */
   public void recordBacklog(Duration backlogAge) {
     schedule.recordBacklog(
         backlogAge, job.history().estimateCheckpointLatency(), publication.getSinkTimeout());
@@ -309,7 +311,8 @@ public final class AttemptController {
 
   /** Returns whether the trigger waits for the sink, and schedules the end of that wait. */
   private boolean defersTrigger(long nowNanos) {
-    long delayNanos = schedule.computeDelayNanos(nextCheckpoint, publication.estimateRemainingNanos());
+    long delayNanos =
+        schedule.computeDelayNanos(nextCheckpoint, publication.estimateRemainingNanos());
     if (delayNanos == 0) return false;
     if (!isWakeUpScheduled || nowNanos + delayNanos - wakeUpNanos < -WAKE_UP_TOLERANCE.toNanos()) {
       isWakeUpScheduled = true;

@@ -1,10 +1,10 @@
 package dev.weir.runtime.coordinator.attempt;
 
-import java.util.Collections;
-import java.util.List;
 import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Decides when one attempt's next checkpoint is due: after the interval, during a replay, at the
@@ -16,8 +16,9 @@ import java.util.BitSet;
  * checkpoint's <em>latency</em>. Each later interval is as long as the replay so far
  * (journal/rollback.md).
  *
- * <p>A checkpoint costs a snapshot and a row for each changed key, however often the key changed. So
- * while the job has a backlog, the interval may exceed the configured one (journal/checkpoint-pace.md).
+ * <p>A checkpoint costs a snapshot and a row for each changed key, however often the key changed.
+ * So while the job has a backlog, the interval may exceed the configured one
+ * (journal/checkpoint-pace.md).
  */
 final class CheckpointSchedule {
   /** The latency of a job of which this leader has published no checkpoint. */
@@ -99,8 +100,8 @@ final class CheckpointSchedule {
   }
 
   /**
-   * Returns how long a due checkpoint should wait, so that it is saved just when the sink is free in
-   * {@code publicationNanos}. An earlier one would be published no sooner, and cover less input.
+   * Returns how long a due checkpoint should wait, so that it is saved just when the sink is free
+   * in {@code publicationNanos}. An earlier one would be published no sooner, and cover less input.
    */
   long computeDelayNanos(long checkpoint, long publicationNanos) {
     return requestedCheckpoint >= checkpoint || finishedWorkers.cardinality() == workerCount

@@ -1,6 +1,5 @@
 package dev.weir.runtime.coordinator.attempt;
 
-import dev.weir.runtime.protocol.ShardAssignment;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -17,6 +16,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ShardAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -216,7 +216,10 @@ final class PublicationController {
   }
 
   void handleReport(int workerIndex, Report.PublicationReport report) {
-    if (report.tryNumber() != tryNumber || phase == Phase.IDLE || phase == Phase.WAITING || phase == Phase.LOADING) return;
+    if (report.tryNumber() != tryNumber
+        || phase == Phase.IDLE
+        || phase == Phase.WAITING
+        || phase == Phase.LOADING) return;
     switch (report) {
       case Report.PublicationBegun begun -> {
         sharedHandle = begun.sharedHandle();
@@ -248,10 +251,7 @@ final class PublicationController {
     for (StagedPart part : current.output()) {
       partsByWorker
           .computeIfAbsent(
-              sharedHandle == null
-                  ? 0
-                  : assignment.getWriter(part.shard()),
-              _ -> new ArrayList<>())
+              sharedHandle == null ? 0 : assignment.getWriter(part.shard()), _ -> new ArrayList<>())
           .add(part);
     }
     phase = Phase.WRITING;
@@ -281,7 +281,8 @@ final class PublicationController {
   }
 
   private void recordStepDurations() {
-    estimate.recordPublication(rowCount, commitNanos - writeNanos, job.leader().getNanos() - commitNanos);
+    estimate.recordPublication(
+        rowCount, commitNanos - writeNanos, job.leader().getNanos() - commitNanos);
     longestStep =
         commitNanos - writeNanos >= job.leader().getNanos() - commitNanos
             ? "The last writer was %s.".formatted(describeLastWriter())

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Observes one job at each tick, for the parts of its status that need more than one moment, and
- * stores them for the next leader. It only reads the job and tells the attempt its backlog, and no checkpoint or recovery waits for
- * it. Runs in the leader's event loop.
+ * stores them for the next leader. It only reads the job and tells the attempt its backlog, and no
+ * checkpoint or recovery waits for it. Runs in the leader's event loop.
  */
 public final class JobMonitor {
   static final DocumentFormat<Document> FORMAT =

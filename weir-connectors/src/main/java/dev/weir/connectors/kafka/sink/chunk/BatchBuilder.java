@@ -150,7 +150,8 @@ public final class BatchBuilder implements AutoCloseable {
   }
 
   /**
-   * Doubles the buffer, up to a full batch. It would otherwise be copied each time that it grows by a tenth.
+   * Doubles the buffer, up to a full batch. It would otherwise be copied each time that it grows by
+   * a tenth.
    */
   private void reserveBatchBytes(int byteCount) {
     if (batch.remaining() >= byteCount) return;

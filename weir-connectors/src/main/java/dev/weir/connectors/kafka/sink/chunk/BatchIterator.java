@@ -91,15 +91,17 @@ public final class BatchIterator {
   }
 
   /**
-   * By default a follower fetches {@link #MAX_BATCH_BYTES} of a partition at a time, and discards an
-   * incomplete batch at the end. So a batch nearly fills that size.
+   * By default a follower fetches {@link #MAX_BATCH_BYTES} of a partition at a time, and discards
+   * an incomplete batch at the end. So a batch nearly fills that size.
    */
   private BatchBuilder createBuilder() {
     int topicBytes = subtractMargin(Math.min(topic.maxMessageBytes(), MAX_BATCH_BYTES));
     return new BatchBuilder(
         compression,
         Math.min(subtractMargin(maxBatchBytes.getAsInt()), topicBytes),
-        topic.isRecompressed() ? Math.min(topicBytes, Math.max(1, topic.maxMessageBytes() / 4 * 3)) : MAX_UNCOMPRESSED_BYTES);
+        topic.isRecompressed()
+            ? Math.min(topicBytes, Math.max(1, topic.maxMessageBytes() / 4 * 3))
+            : MAX_UNCOMPRESSED_BYTES);
   }
 
   private static int subtractMargin(int byteCount) {

@@ -78,9 +78,9 @@ public record SinkSettings(
   }
 
   /**
-   * Returns the partition count of a stream's topic that does not exist yet. Kafka places
-   * leaders and replicas evenly only if it is a multiple of {@code brokerCount}. A partition's
-   * batches are replicated one at a time, but each partition also costs every commit a marker.
+   * Returns the partition count of a stream's topic that does not exist yet. Kafka places leaders
+   * and replicas evenly only if it is a multiple of {@code brokerCount}. A partition's batches are
+   * replicated one at a time, but each partition also costs every commit a marker.
    */
   public int choosePartitionCount(int parallelism, int brokerCount) {
     if (partitionCount.isPresent()) return partitionCount.get();

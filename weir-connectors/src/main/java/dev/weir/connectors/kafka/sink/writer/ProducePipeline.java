@@ -44,8 +44,9 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * replicas <em>confirms</em> them (model/produce.pml).
  *
  * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch is kept
- * until it is confirmed, and has the same sequence number when it is sent again. No more batches of a partition are unconfirmed than
- * a broker deduplicates, so a retry on any leader neither repeats nor reorders records.
+ * until it is confirmed, and has the same sequence number when it is sent again. No more batches of
+ * a partition are unconfirmed than a broker deduplicates, so a retry on any leader neither repeats
+ * nor reorders records.
  */
 final class ProducePipeline {
   private static final short ACKS_ALL = -1;
@@ -77,7 +78,8 @@ final class ProducePipeline {
   private record SentRequest(
       Node broker,
       PendingResponse<ProduceResponse> pending,
-      boolean awaitsReplicas, int largestBatchBytes,
+      boolean awaitsReplicas,
+      int largestBatchBytes,
       long startNanos) {}
 
   /** The batches of one partition. */
@@ -263,8 +265,7 @@ final class ProducePipeline {
 
   private void sendBatches() throws IOException {
     while (true) {
-      List<TopicPartition> partitions =
-          listPartitions(PartitionQueue::canSendBatch);
+      List<TopicPartition> partitions = listPartitions(PartitionQueue::canSendBatch);
       if (partitions.isEmpty()) return;
       client.groupByLeader(partitions).forEach(this::sendRequest);
     }
@@ -304,7 +305,8 @@ final class ProducePipeline {
                 ProduceRequest.builder(request, /* useTransactionV1Version= */ true),
                 ProduceResponse.class,
                 RetryingClient.REQUEST_TIMEOUT);
-    requests.add(new SentRequest(leader, pending, awaitsReplicas, largestBatchBytes, System.nanoTime()));
+    requests.add(
+        new SentRequest(leader, pending, awaitsReplicas, largestBatchBytes, System.nanoTime()));
   }
 
   private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {
