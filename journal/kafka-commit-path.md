@@ -95,6 +95,6 @@ the broker that had just resumed. A second count of the same logs found all 3,41
 | `transaction.version` 2 | Its commit raises the epoch once, but the epoch after a transaction's must stay unused. It would save one `W` after the rows are visible, for a second code path |
 | Raise the epoch first, instead of waiting for the markers | After a lost decision, that call aborts a transaction which some partitions have committed |
 | Take the ends from the produce responses | It saves `R`, but they have no leader epoch, and do not show a later truncation |
-| `acks=1` for all but a partition's last batch | A change of the leader would then fail the transaction |
+| `acks=1` for all but a partition's last batch | A change of the leader would then fail the transaction. [Keeping five batches](publication-throughput.md) later solved that |
 | Keep connections across recoveries | A sink belongs to one attempt. A pool for the process would need its own expiry, to save about `5R` once |
 | The primary directs the writers without the leader | It saves `R` of `18R`. The leader's record of the publication already follows the visible commit |

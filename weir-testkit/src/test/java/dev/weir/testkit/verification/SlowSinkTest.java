@@ -74,10 +74,12 @@ final class SlowSinkTest {
         run,
         600,
         () -> {
+          long maxLagMillis = 0;
           for (int index = 0; index < 200; index++) {
             run.sleepFor(Duration.ofMillis(100));
-            assertThat(run.getStatus().lagMillis()).isLessThan(WRITE_TIME.toMillis() * 5 / 2);
+            maxLagMillis = Math.max(maxLagMillis, run.getStatus().lagMillis());
           }
+          assertThat(maxLagMillis).isLessThan(WRITE_TIME.toMillis() * 5 / 2);
         });
   }
 
