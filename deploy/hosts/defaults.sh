@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2034
+# shellcheck shell=bash disable=SC2034,SC2154
 # Source this file with a deployment's configuration file as its argument.
 
 ZOOKEEPER_PORT=2281 ZOOKEEPER_QUORUM_PORT=2888 ZOOKEEPER_ELECTION_PORT=3888
@@ -28,6 +28,24 @@ join_hosts() {
   shift 2
   list=$(printf -- "$prefix%s$suffix," "$@")
   echo "${list%,}"
+}
+
+# Prints the index of $host among the arguments.
+find_host_index() {
+  local hosts=("$@") index
+  for index in "${!hosts[@]}"; do
+    if [[ ${hosts[index]} == "$host" ]]; then echo "$index" && return; fi
+  done
+  echo "${0##*/}: HOST=$host is not one of: $*" >&2
+  return 2
+}
+
+read_store_key() { { read -r access_key && read -r secret_key; } <"$STORE_KEY_FILE"; }
+
+# The key is on stdin, so that it is not in the process list.
+send_store_request() {
+  curl --config - --silent --show-error --fail --aws-sigv4 aws:amz:us-east-1:s3 \
+    --header x-amz-content-sha256:UNSIGNED-PAYLOAD "$@" <<<"user = \"$access_key:$secret_key\""
 }
 
 kafka_servers=$(join_hosts "" ":$KAFKA_PORT" "${KAFKA_HOSTS[@]}")
