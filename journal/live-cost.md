@@ -158,3 +158,22 @@ promises one row for each key and so needs no upsert table (about 150 ns), and a
 At 200,000/s an event takes 3,500 ns. About 1,800 are the steps above, 600 are the compilers, and 1,100 do not depend on the rate: each worker wakes threads 400 times a second, for fetches,
 credits, heartbeats and checkpoints, at about 100 µs each in this virtual machine. Without any compilation the result would be 345 k.
 One run that was measured from 240 to 300 s, on the loaded machine and with a profiler, gave 325 k, with 2.6 CPU-seconds of compilation instead of 7.3.
+
+## Fixed costs
+
+Four workers with 16 tasks, Kafka and MinIO, a 1 s interval and 2,000 events/s, from 60 to 120 s at a load average of about 70, after the [change to plain S3 requests](snapshot-stores.md).
+The cluster used 387 ms of CPU time in each second, so it is **not nearly free**. No part but the compilers exceeds an eighth, and a wake-up costs 0.1 to 0.4 ms with its work.
+
+| Threads | ms in each second | Wake-ups in each second |
+| --- | --- | --- |
+| The workers' compilers, whose work ends with time | 142 | 122 |
+| Snapshots and publication; S3 requests | 48; 8 | 120; 8 |
+| Tasks; Kafka fetchers | 33; 32 | 385; 141 |
+| Control; network; timers; pings | 25; 18; 10; 8 | 123; 81; 98; 44 |
+| Coordinator; ZooKeeper | 37; 18 | About 240 each |
+
+| Idea | Result, side by side |
+| --- | --- |
+| A task that was idle for 10 ms joins the thread that was active last | The task threads woke 266 times instead of 385, and used 27 ms instead of 33; at 200,000/s, 219 instead of 228. Not kept: its effect on a drain and on the lag was not measured |
+| The leader renews its record without reading it first | ZooKeeper and the coordinator used 47 ms instead of 55. Not kept: it changes the schedule of every simulation, and two fixed seeds then failed, one with objects that were never collected. Their causes were not found |
+| Binary control messages | Not built. Encoding and decoding JSON is 2% of such a worker's profile, and under 1% at 200,000/s |

@@ -15,7 +15,7 @@ KAFKA_PROPERTIES=()
 # docs/stores.md compares the layouts. Neither value can change once MinIO has formatted its drives.
 MINIO_SET_SIZE=2 MINIO_PARITY=1
 # Flags for "weir worker".
-WORKER_FLAGS=()
+WORKER_FLAGS=(--warm-up)
 
 project_directory=$(readlink -f "${BASH_SOURCE[0]%/*}/../..")
 weir=$project_directory/bin/weir

@@ -102,6 +102,7 @@ spec:
             - --advertised-host=$(POD_IP)
             - --directory=/var/cache/weir
             - --disk-cache=40g
+            - --warm-up
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}

@@ -36,7 +36,10 @@ class SeparateProcessesTest extends ProcessTest {
               .formatted(zooKeeper.getConnectString(), MinioServer.BUCKET));
       int httpPort = Ports.findFreePort();
       weir.startCommand("coordinator --settings weir.conf --http-port " + httpPort);
-      weir.startCommand("worker --settings weir.conf --directory worker");
+      Path warmUpDirectory = Files.createDirectories(directory.resolve("worker/warm-up"));
+      Files.writeString(warmUpDirectory.resolve("state"), "left by a killed process");
+      Weir.Command worker =
+          weir.startCommand("worker --settings weir.conf --directory worker --warm-up");
       weir.runCommand(
           "generate --output input --meters 50 --rounds 80 --partitions 2 --dirty 0.02");
 
@@ -48,6 +51,11 @@ class SeparateProcessesTest extends ProcessTest {
       weir.runCommand("verify --input input --output output");
       assertThat(weir.runCommand("state inspect meter" + cluster))
           .contains("all checksums are correct");
+      // Only an overloaded machine lets the warm-up end by its timeout.
+      assertThat(Files.readString(worker.errorFile()))
+          .containsPattern("(?s)(The job warm-up finished|The job did not finish in).*listens on");
+      assertThat(warmUpDirectory).doesNotExist();
+      assertThat(weir.runCommand("status" + cluster)).doesNotContain("warm-up");
 
       weir.tryCommand("worker --settings weir.conf --directory other --snapshots s3://weir/other")
           .assertFailure(3, "keeps its snapshots in s3://weir/test");

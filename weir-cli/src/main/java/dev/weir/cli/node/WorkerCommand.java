@@ -1,5 +1,6 @@
 package dev.weir.cli.node;
 
+import dev.weir.cli.run.WarmUpJob;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.worker.Worker;
@@ -25,6 +26,16 @@ public final class WorkerCommand extends ServerCommand {
       description = "The worker's local cache. Losing it costs time, not data.")
   private Path directory = Path.of("");
 
+  /**
+   * Off by default, because it delays the start by seconds, and a cluster without a spare waits for
+   * a restarted worker. Turn it on where new workers take over live jobs
+   * (journal/worker-warm-up.md).
+   */
+  @Option(
+      names = "--warm-up",
+      description = "Compile the worker's code before joining the cluster. It takes seconds.")
+  private boolean warmsUp;
+
   @Mixin private final NodeOptions node = new NodeOptions();
   @Mixin private final WorkerOptions resources = new WorkerOptions();
 
@@ -34,6 +45,8 @@ public final class WorkerCommand extends ServerCommand {
     Optional<PidFile> directoryLock = lockDirectory();
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);
+    if (warmsUp && directoryLock.isPresent())
+      WarmUpJob.runJob(directory.resolve("warm-up"), resources);
     Worker worker = resources.startWorker(platform, name, directory, directoryLock.isPresent());
     installShutdownHook(worker::shutDown);
     LoggerFactory.getLogger(getClass())

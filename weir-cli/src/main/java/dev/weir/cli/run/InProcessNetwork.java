@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +23,24 @@ import org.jspecify.annotations.Nullable;
 final class InProcessNetwork {
   private final Map<String, LocalTransport> transportsByAddress = new ConcurrentHashMap<>();
   private final ExecutorService deliveryExecutor =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("weir-network").daemon().factory());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("weir-network").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   Transport createTransport(String address) {
     LocalTransport transport = new LocalTransport(address);
     transportsByAddress.put(address, transport);
     return transport;
+  }
+
+  /** Ends the thread. Later events are dropped. */
+  void close() {
+    deliveryExecutor.shutdown();
   }
 
   private final class LocalTransport implements Transport {

@@ -13,9 +13,9 @@ import dev.weir.runtime.coordinator.Coordinator;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
-import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.security.ClusterCredentials;
+import dev.weir.runtime.worker.Worker;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,9 +37,10 @@ public final class LocalEngine implements AutoCloseable {
   private final ClusterDirectory directory;
   private final ProtocolObserver observer;
   private final RunStores stores;
-  private final Scheduler scheduler;
+  private final ThreadScheduler scheduler;
   private final InProcessNetwork network = new InProcessNetwork();
   private final Coordinator coordinator;
+  private @Nullable Worker worker;
 
   /** Starts all but the worker. No job runs until one is submitted. */
   public LocalEngine(
@@ -86,7 +87,9 @@ public final class LocalEngine implements AutoCloseable {
 
   /** Starts the worker and waits until the coordinator sees it. */
   void startWorker(WorkerOptions options) throws IOException, InterruptedException {
-    options.startWorker(createPlatform("worker"), "worker", directory.getLocalDirectory("worker"));
+    worker =
+        options.startWorker(
+            createPlatform("worker"), "worker", directory.getLocalDirectory("worker"));
     waitUntil(status -> !status.workers().isEmpty());
   }
 
@@ -126,6 +129,15 @@ public final class LocalEngine implements AutoCloseable {
   private Platform createPlatform(String address) {
     return new Platform(
         scheduler, network.createTransport(address), stores.getMetadata(), getObjects(), observer);
+  }
+
+  /** Ends all threads and releases the directory, for a process that continues without it. */
+  void releaseResources() throws IOException {
+    if (worker != null) worker.shutDown().join();
+    coordinator.shutDown().join();
+    network.close();
+    scheduler.close();
+    stores.releaseStores();
   }
 
   /** Leaves the locks to the process's exit, so that no thread writes after their release. */

@@ -62,6 +62,14 @@ public final class RunStores implements AutoCloseable {
     return pidFile;
   }
 
+  /** Stops the metadata store and releases the locks, which no thread may use any more. */
+  void releaseStores() throws IOException {
+    try (pidFile;
+        zooKeeper) {
+      metadata.close();
+    }
+  }
+
   /** Keeps the locks reachable until this call, and leaves their release to the process's exit. */
   @Override
   @SuppressWarnings("ReachabilityFenceUsage") // Callers invoke this in a finally block.
