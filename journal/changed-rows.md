@@ -22,6 +22,14 @@ the worker from about 55 to 80 s. The load average was 45 to 90. The steps that 
 No stored format changed, and the Kafka batches have the same size: 36.1 bytes for a young billing row, 61.5 for an aged one, and 74.8 with sparse 64-bit ids.
 Alone, those rows took 200, 268 and 300 ns before, and 170, 222 and 247 after.
 
+| Whole runs | Before | After |
+| --- | --- | --- |
+| 600,000/s on 4 workers, 9 million meters, seed 11, from 45 to 65 s; in turns on an idle machine; thousand events per CPU-second | 299, 408, 367 | 464, 430, 488 |
+| The run of the profiles with `--window-close`, one pair; the same unit | 204 | 232 |
+| `benchmarks/state/run job --memory-mib 64 --keys 1300000 --records 3000000 --parallelism 2`, with four times its memory in state; side by side; CPU-seconds | 62.5, 67.6, 62.0 | 60.1, 67.0, 59.7 |
+
+The host kept the vCPUs waiting in the run with 299, so the gain is nearer to a fifth than to the medians' 26%. In an earlier pair of profiles, before stamps were prefetched, it was 2%.
+
 ## Decisions
 
 - **A callback's row needs no table**, because the key columns determine the function's key, and a key has one read-only callback. No new API was needed: the stager holds one row until
@@ -37,3 +45,13 @@ Alone, those rows took 200, 268 and 300 ns before, and 170, 222 and 247 after.
 | Writing the stamp without loading it first | The scan fell by 119 ns, but the copy and the callback rose by about as much. The profile blamed the callback's slot search and key decoding; presumably the store that missed the cache filled the store queue. Stamps are now prefetched with their rows |
 | Eight decimal digits in one word, for the third time | 160, 227 and 255 ns for the three rows, against 170, 222 and 247 with Jackson |
 | Forcing the JIT to inline the encoder's helpers | No gain |
+
+## What remains
+
+The steps still take five times the prototype's time. None of these was built:
+
+- **A change buffer that is written with the update** would save the second load of a row, about 45 ns, but must run the callback again for a row that changes twice.
+- **Unsorted change files** would save the sort and the third load, about 55 ns. They need a new format, and sorted runs remain necessary for state that exceeds memory.
+- **A column-wise Kafka encoder** took 69 ns in the prototype, but wrote 49 bytes instead of 36.
+- **Closing aligned windows in bulk.** In 25 s around a close, firing timers took 304 ns for each event, registering them 135, and compaction 196. No method took over a tenth of
+  the firing, so only a window without a timer for each key would gain much.
