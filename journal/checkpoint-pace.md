@@ -32,7 +32,17 @@ The limit of staged output still requests a checkpoint, and so does catching up.
 | Lengthen an interval only as far as the earlier peak of the lag allows | A job that just keeps up with short checkpoints would never reach the efficient size |
 | Merge saved checkpoints at publication | It saves rows but not snapshots, needs the keys of encoded rows, and changes what a recovery counts in Kafka |
 
-**Neither change has a comparison on real processes.** With both, `bin/benchmark headroom --workers 5 --partitions 20 --cores 10 --slow-workers 0 --link-delay 5ms --broker-pause 250ms --rate 500000 --meters 3000000 --warmup 14s --phase 12s`
+`bin/benchmark drain --meters 500000 --rounds 40 --cores 1 --skew 0.01 -- --checkpoint-interval 1s`, alternately on a loaded machine, with verified output.
+A `--kafka-transaction-timeout` of 30 s turns the longer intervals off.
+
+| 20 million events | Interval of 1 s | Longer intervals |
+| --- | --- | --- |
+| Commits | 23, 23, 18 | 9, 10, 10 |
+| Rows, millions | 8.9, 9.5, 7.2 | 3.2, 3.1, 3.7 |
+| Wall time, s | 28.8, 29.6, 23.3 | 19.5, 21.2, 20.1 |
+| Events per CPU-second, thousands | 711, 699, 886 | 1,070, 978, 1,025 |
+
+**The effect of either change on the lag of real processes is unmeasured.** With both, `bin/benchmark headroom --workers 5 --partitions 20 --cores 10 --slow-workers 0 --link-delay 5ms --broker-pause 250ms --rate 500000 --meters 3000000 --warmup 14s --phase 12s`
 gave a worst steady lag of 2.1, 2.1 and 2.3 s, and drained 60 million events in 11.4, 21.2 and 17.5 s, with verified output. In the two slower drains, one publication took 9.9 and 6.1 s instead of 2 s, for an unknown cause.
 The three runs without the two changes exceeded a timeout of 240 s that the others, at 226 to 240 s, had barely met, and left no figures.
 
