@@ -15,8 +15,9 @@ A rejected third record is invalid, so it starts no clock.
 
 ## Earlier checkpoints
 
-`ClockMigration` turns a clock that one record set into the partition's first value. Manifest 5 marks those. For older ones, `FirstRecordSearch` reads each partition
-with at most 10,000 offsets again. One with more is assumed to have had two valid records, because its start is usually deleted and every upgrade would halt.
+`ClockMigration` turns a clock that one record set into the partition's first value. Manifest 5 marks those. For older ones, `FirstRecordSearch` reads the start of each partition
+again. At first one with over 10,000 offsets was not read, because its start is usually deleted and every upgrade would halt; a tester lost alarms that way, with 10,001 invalid or deleted records
+before a stray one. Such a partition is now read too. If that fails, its clock must be within a clock jump of its next two records, or of the wall clock if it has none. The rest is a stated assumption.
 
 The search used to trust a clock after three failed tries, which a fetch of 4 s caused, and also one within a jump of the other clocks. It now waits for a slow answer,
 and throws after 30 s of outage. For deleted records, these options were considered:

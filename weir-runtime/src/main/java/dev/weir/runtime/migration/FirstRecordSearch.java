@@ -10,23 +10,26 @@ import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.Scheduler;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
  * Finds the partitions of one source whose saved clock was set by a single record. A manifest
- * before version 5 does not store that, so each partition with few offsets is read again. Blocks.
+ * before version 5 does not store that, so the start of each partition is read again. Blocks.
  *
  * <p>Invariant: if that read fails, the clock stays only if one of the next two records reaches it,
- * if it is the lowest, or if the operator accepts it.
+ * if it is the lowest, if the operator accepts it, or if it is plausible and has many offsets.
  */
 final class FirstRecordSearch {
+  /** The start of a longer partition is usually deleted, so a halt would stop most upgrades. */
   private static final long MAX_OFFSET_COUNT = 10_000;
 
   /** An I/O failure at a reachable source may be one closed connection, or a deleted record. */
@@ -35,6 +38,7 @@ final class FirstRecordSearch {
   private final SourceNode<?> node;
   private final SourceSnapshot source;
   private final int sourceIndex;
+  private final Scheduler scheduler;
   private final ClockValueReader<?> reader;
   private final Set<String> decidedRecords = new HashSet<>();
   private String failureCause = "the records are deleted";
@@ -49,15 +53,14 @@ final class FirstRecordSearch {
     this.node = node;
     this.source = source;
     this.sourceIndex = sourceIndex;
+    this.scheduler = scheduler;
     reader = new ClockValueReader<>(node, scheduler);
   }
 
   static boolean isCandidate(PartitionState partition) {
-    long offsetCount = countOffsets(partition);
     return partition.clock() != EventTime.NO_CLOCK
         && !partition.position().isFinished()
-        && offsetCount > 0
-        && offsetCount <= MAX_OFFSET_COUNT;
+        && countOffsets(partition) > 0;
   }
 
   private static long countOffsets(PartitionState partition) {
@@ -102,13 +105,23 @@ final class FirstRecordSearch {
       if (isAccepted != null) {
         decidedRecords.add(formatLastRecord(partition));
         if (!isAccepted) found.add(getNumber(partition));
-      } else if (nextValues.getOrDefault(getNumber(partition), List.of()).stream()
-          .noneMatch(value -> value >= partition.clock())) {
+      } else if (!isConfirmed(
+          partition, nextValues.getOrDefault(getNumber(partition), List.of()))) {
         undecided.add(partition);
       }
     }
     if (!undecided.isEmpty()) throw createHalt(undecided, cause);
     return found;
+  }
+
+  private boolean isConfirmed(PartitionState partition, List<Long> nextValues) {
+    OptionalLong latest = nextValues.stream().mapToLong(Long::longValue).max();
+    if (countOffsets(partition) <= MAX_OFFSET_COUNT)
+      return latest.isPresent() && latest.getAsLong() >= partition.clock();
+    Duration lead =
+        Duration.ofMillis(partition.clock())
+            .minusMillis(latest.orElseGet(scheduler::getEpochMillis));
+    return lead.compareTo(node.eventTime().maxClockJump()) <= 0;
   }
 
   private boolean hasHigherClock(PartitionState partition) {

@@ -45,6 +45,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,7 +93,8 @@ final class JobPreparerTest {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "sleepFor" -> nowNanos += ((Duration) arguments[0]).toNanos();
-                  case "getNanos", "getEpochMillis" -> nowNanos;
+                  case "getNanos" -> nowNanos;
+                  case "getEpochMillis" -> nowNanos / 1_000_000;
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     platform = new Platform(scheduler, null, null, new DirectoryObjectStore(directory), null);
@@ -296,6 +298,41 @@ final class JobPreparerTest {
     decisions = Map.of("0:1", isAccepted);
     assertThat(listPreparedPartitions().getFirst().clock())
         .isEqualTo(isAccepted ? 9 : EventTime.NO_CLOCK);
+  }
+
+  @Test
+  void findsOnlyClockValueOfLongOldPartition() throws IOException {
+    logEntries = createLongLog("invalid", "9");
+    saveOldPartitions(logEntries.size(), 9, 9, 9, 1);
+
+    assertThat(listPreparedPartitions().getFirst().firstValues()).containsExactly(9L);
+  }
+
+  /** The jump limit is 3,600,000, and the wall clock is near 0. */
+  @ParameterizedTest
+  @CsvSource({
+    "9 1 2, false",
+    "9, false",
+    "9000000 1 8000000, false",
+    "9000000 1 2, true",
+    "9000000, true"
+  })
+  void haltsAtUnreadableClockOfLongOldPartitionOnlyIfItIsFarAhead(String values, boolean isHalted)
+      throws IOException {
+    String[] lastEntries = values.split(" ", -1);
+    long clock = Long.parseLong(lastEntries[0]);
+    logEntries = createLongLog("expired", lastEntries);
+    saveOldPartitions(logEntries.size() - lastEntries.length + 1, clock, clock, clock, 1);
+
+    if (isHalted)
+      assertThatThrownBy(this::listPreparedPartitions).hasMessageContaining("0:10001=reject");
+    else assertThat(listPreparedPartitions().getFirst().clock()).isEqualTo(clock);
+  }
+
+  private static List<String> createLongLog(String leadingEntry, String... lastEntries) {
+    List<String> entries = new ArrayList<>(Collections.nCopies(10_001, leadingEntry));
+    Collections.addAll(entries, lastEntries);
+    return entries;
   }
 
   @Test
