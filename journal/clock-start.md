@@ -17,7 +17,7 @@ A rejected third record is invalid, so it starts no clock.
 
 `ClockMigration` turns a clock that one record set into the partition's first value. Manifest 5 marks those. For older ones, `FirstRecordSearch` reads the start of each partition
 again. At first one with over 10,000 offsets was not read, because its start is usually deleted and every upgrade would halt; a tester lost alarms that way, with 10,001 invalid or deleted records
-before a stray one. Such a partition is now read too. If that fails, its clock must be within a clock jump of its next two records, or of the wall clock if it has none. The rest is a stated assumption.
+before a stray one. A plausibility check against the next records or the wall clock still guessed, so all partitions now follow one rule.
 
 The search used to trust a clock after three failed tries, which a fetch of 4 s caused, and also one within a jump of the other clocks. It now waits for a slow answer,
 and throws after 30 s of outage. For deleted records, these options were considered:

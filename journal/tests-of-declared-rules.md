@@ -7,7 +7,7 @@ Two testers who wrote none of the code ran real processes, from `ccb6fdbb` to `2
 | A meter that returned before the scan of saved keys lost an expired bill | Yes | `KeyedContext.isSavedKeyPending`. A call before the key's first record would need a stored mark for each key |
 | The output of `processSavedKey` overtook a deferred record's | Yes | The scan of an ordered function waits for deferred records, as timers do |
 | An export after a kill was one checkpoint behind the output | Yes | It is refused while a publication is unknown |
-| An old stray clock behind 10,000 offsets was kept unread | Yes | [Checked](clock-start.md); the remainder is a stated assumption |
+| An old stray clock behind 10,000 offsets was kept unread | Yes | [Checked](clock-start.md) like any other |
 | `weir run --from-import` did not resume | No | Fixed |
 | A read-only callback halted with a shuffled upsert stream | No | It then runs before the barrier |
 | A long key with the long key columns `day, id` halts | No | Kept, with an upgrade step. A sound remedy: tasks report the columns that matched, and the leader intersects them |

@@ -10,14 +10,12 @@ import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.platform.Scheduler;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,19 +24,15 @@ import java.util.stream.Collectors;
  * before version 5 does not store that, so the start of each partition is read again. Blocks.
  *
  * <p>Invariant: if that read fails, the clock stays only if one of the next two records reaches it,
- * if it is the lowest, if the operator accepts it, or if it is plausible and has many offsets.
+ * if it is the lowest, or if the operator accepts it.
  */
 final class FirstRecordSearch {
-  /** The start of a longer partition is usually deleted, so a halt would stop most upgrades. */
-  private static final long MAX_OFFSET_COUNT = 10_000;
-
   /** An I/O failure at a reachable source may be one closed connection, or a deleted record. */
   private static final int MAX_TRY_COUNT = 3;
 
   private final SourceNode<?> node;
   private final SourceSnapshot source;
   private final int sourceIndex;
-  private final Scheduler scheduler;
   private final ClockValueReader<?> reader;
   private final Set<String> decidedRecords = new HashSet<>();
   private String failureCause = "the records are deleted";
@@ -53,7 +47,6 @@ final class FirstRecordSearch {
     this.node = node;
     this.source = source;
     this.sourceIndex = sourceIndex;
-    this.scheduler = scheduler;
     reader = new ClockValueReader<>(node, scheduler);
   }
 
@@ -105,23 +98,13 @@ final class FirstRecordSearch {
       if (isAccepted != null) {
         decidedRecords.add(formatLastRecord(partition));
         if (!isAccepted) found.add(getNumber(partition));
-      } else if (!isConfirmed(
-          partition, nextValues.getOrDefault(getNumber(partition), List.of()))) {
+      } else if (nextValues.getOrDefault(getNumber(partition), List.of()).stream()
+          .noneMatch(value -> value >= partition.clock())) {
         undecided.add(partition);
       }
     }
     if (!undecided.isEmpty()) throw createHalt(undecided, cause);
     return found;
-  }
-
-  private boolean isConfirmed(PartitionState partition, List<Long> nextValues) {
-    OptionalLong latest = nextValues.stream().mapToLong(Long::longValue).max();
-    if (countOffsets(partition) <= MAX_OFFSET_COUNT)
-      return latest.isPresent() && latest.getAsLong() >= partition.clock();
-    Duration lead =
-        Duration.ofMillis(partition.clock())
-            .minusMillis(latest.orElseGet(scheduler::getEpochMillis));
-    return lead.compareTo(node.eventTime().maxClockJump()) <= 0;
   }
 
   private boolean hasHigherClock(PartitionState partition) {

@@ -308,17 +308,10 @@ final class JobPreparerTest {
     assertThat(listPreparedPartitions().getFirst().firstValues()).containsExactly(9L);
   }
 
-  /** The jump limit is 3,600,000, and the wall clock is near 0. */
   @ParameterizedTest
-  @CsvSource({
-    "9 1 2, false",
-    "9, false",
-    "9000000 1 8000000, false",
-    "9000000 1 2, true",
-    "9000000, true"
-  })
-  void haltsAtUnreadableClockOfLongOldPartitionOnlyIfItIsFarAhead(String values, boolean isHalted)
-      throws IOException {
+  @CsvSource({"9 1 9, false", "9 1 2, true", "9, true"})
+  void haltsAtUnreadableClockOfLongOldPartitionUnlessNextRecordReachesIt(
+      String values, boolean isHalted) throws IOException {
     String[] lastEntries = values.split(" ", -1);
     long clock = Long.parseLong(lastEntries[0]);
     logEntries = createLongLog("expired", lastEntries);
