@@ -1,6 +1,7 @@
 package dev.weir.api.sink;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,15 @@ public interface Sink {
    */
   default boolean isOrderedPerShard() {
     return false;
+  }
+
+  /**
+   * Returns the usual time between two commits. The engine publishes the checkpoints that are saved
+   * meanwhile in one transaction, with the commit record of the last. It commits sooner at a stop,
+   * at the end of the input, and when the rows fill a transaction.
+   */
+  default Duration getCommitInterval() {
+    return Duration.ZERO;
   }
 
   /**
