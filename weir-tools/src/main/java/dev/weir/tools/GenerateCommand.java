@@ -7,6 +7,7 @@ import dev.weir.tools.load.LoadGenerator;
 import dev.weir.tools.load.LoadTarget;
 import dev.weir.tools.load.RecordEncoding;
 import dev.weir.tools.load.Schedule;
+import dev.weir.tools.load.Storm;
 import dev.weir.tools.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -126,6 +127,26 @@ public final class GenerateCommand implements Callable<Integer> {
   Duration lateSpan = Duration.ofDays(30);
 
   @Option(
+      names = "--storm-round",
+      paramLabel = "N",
+      description =
+          "From this round, double the load: returning meters each append the --storm-span before --start.")
+  @Nullable Long stormRound;
+
+  @Option(
+      names = "--storm-rounds",
+      paramLabel = "N",
+      description = "The length of the storm. Default: ${DEFAULT-VALUE}.")
+  long stormRoundCount = 20;
+
+  @Option(
+      names = "--storm-span",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The readings that a returning meter uploads. Default: 72h.")
+  Duration stormSpan = Storm.NONE.span();
+
+  @Option(
       names = "--history",
       paramLabel = "URI",
       description =
@@ -140,7 +161,10 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     parallelism.checkOptions();
-    LoadGenerator generator = new LoadGenerator(createWorkload(), firstRound, roundCount, rate);
+    Storm storm =
+        stormRound == null ? Storm.NONE : new Storm(stormRound, stormRoundCount, stormSpan);
+    LoadGenerator generator =
+        new LoadGenerator(createWorkload().withStorm(storm), firstRound, roundCount, rate);
     LoadTarget target = LoadTarget.openTarget(output, parseFormat(), kafkaConfigFile);
     long startNanos = System.nanoTime();
     long recordCount =

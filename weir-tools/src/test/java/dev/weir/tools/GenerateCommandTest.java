@@ -1,14 +1,18 @@
 package dev.weir.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.ValueFormat;
+import dev.weir.tools.load.Schedule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
@@ -43,6 +47,24 @@ class GenerateCommandTest {
     List<Reading> readings = readRecords("whole");
     assertThat(readRecords("parts")).isEqualTo(readings);
     assertThat(readings).hasSizeGreaterThan(300 * 80).contains(Reading.MALFORMED);
+  }
+
+  @Test
+  void stormAppendsWholeSpanOfReturningMetersInOrder() throws IOException {
+    generateLoad("calm", "--rounds", 12);
+    generateLoad(
+        "storm", "--rounds", 12, "--storm-round", 2, "--storm-rounds", 8, "--storm-span", "5m");
+
+    List<Reading> calmReadings = readRecords("calm");
+    List<Reading> stormReadings = new ArrayList<>(readRecords("storm"));
+    stormReadings.removeAll(new HashSet<>(calmReadings));
+    assertThat(stormReadings.size()).isCloseTo(300 * 8, withinPercentage(20));
+    long start = Instant.parse(Schedule.DEFAULT_START).toEpochMilli();
+    for (int index = 0; index < stormReadings.size(); index++) {
+      Reading reading = stormReadings.get(index);
+      assertThat(reading.meterId()).isEqualTo(stormReadings.get(index - index % 20).meterId());
+      assertThat(reading.timestamp()).isEqualTo(start - (20 - index % 20) * 15_000L);
+    }
   }
 
   @Test

@@ -37,7 +37,8 @@ public record Fleet(
     ORDER,
     DELAY,
     DAMAGE,
-    HISTORY
+    HISTORY,
+    STORM
   }
 
   public Fleet {

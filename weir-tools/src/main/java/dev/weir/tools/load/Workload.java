@@ -17,7 +17,12 @@ import java.util.function.Consumer;
  *     before the start
  */
 public record Workload(
-    Fleet fleet, Schedule schedule, double dirtyFraction, double lateFraction, Duration lateSpan) {
+    Fleet fleet,
+    Schedule schedule,
+    double dirtyFraction,
+    double lateFraction,
+    Duration lateSpan,
+    Storm storm) {
   /** Delays that miss the minute, sometimes the window, and always the window. */
   private static final int[] DELAY_ROUNDS = {3, 11, 66};
 
@@ -26,6 +31,19 @@ public record Workload(
   public Workload {
     Fleet.checkFraction("dirty", dirtyFraction);
     Fleet.checkFraction("late", lateFraction);
+  }
+
+  public Workload(
+      Fleet fleet,
+      Schedule schedule,
+      double dirtyFraction,
+      double lateFraction,
+      Duration lateSpan) {
+    this(fleet, schedule, dirtyFraction, lateFraction, lateSpan, Storm.NONE);
+  }
+
+  public Workload withStorm(Storm newStorm) {
+    return new Workload(fleet, schedule, dirtyFraction, lateFraction, lateSpan, newStorm);
   }
 
   /**
@@ -61,11 +79,17 @@ public record Workload(
             1
                 + new SplittableRandom(hash)
                     .nextLong(Math.max(1, lateSpan.toMillis() / Schedule.READING_MILLIS));
-        consumer.accept(
-            fleet.createReading(
-                meter, schedule.computeTimestamp(0) - age * Schedule.READING_MILLIS, receivedAt));
+        consumer.accept(createLateReading(meter, age, receivedAt));
       }
     }
+    for (long age = storm.countReadings(fleet, meter, round); age > 0; age--)
+      consumer.accept(createLateReading(meter, age, receivedAt));
+  }
+
+  /** Returns the reading that is {@code age} reading intervals before round 0. */
+  private Reading createLateReading(int meter, long age, long receivedAt) {
+    return fleet.createReading(
+        meter, schedule.computeTimestamp(0) - age * Schedule.READING_MILLIS, receivedAt);
   }
 
   private boolean isDelayed(int meter, long round) {
