@@ -55,6 +55,9 @@ public final class BrokerClient implements AutoCloseable {
   private static final long STALE_POLL_MILLIS = 100;
   private static final MonotonicTime TIME = MonotonicTime.INSTANCE;
 
+  /** The logger of the runtime's timeline, which a connector cannot reference. */
+  private static final Logger TIMELINE = LoggerFactory.getLogger("dev.weir.timeline");
+
   /** One broker address. Its node id is local to this client. */
   private static final class Connection {
     final Node node;
@@ -487,6 +490,13 @@ public final class BrokerClient implements AutoCloseable {
     if (pending.isDone()) return; // It has expired.
     if (response.hasResponse()) {
       pending.setResponse(response.responseBody());
+      if (TIMELINE.isTraceEnabled()) {
+        TIMELINE.trace(
+            "broker_request method={} server={} ms={}",
+            pending.request.apiKey(),
+            formatAddress(connection.node),
+            response.requestLatencyMs());
+      }
       connection.receivedByteCount = 0;
       long nowMillis = TIME.milliseconds();
       connection.restartTimeouts(

@@ -85,6 +85,7 @@ public final class LeaderConnection {
   /** Sends {@code report}, or drops it if there is no leader. */
   public void sendReport(Report report) {
     if (connection == null) return;
+    MessageTimeline.logReport(report);
     try {
       connection.sendFrame(MessageCodec.REPORTS.encodeMessage(report));
     } catch (MessageTooLargeException exception) {
@@ -201,6 +202,7 @@ public final class LeaderConnection {
       unansweredCloseCount = 0;
       silentTickCount = 0;
       unreachableTickCount = 0;
+      MessageTimeline.logCommand(command);
       if (command instanceof Command.WatchStandby watch) watchStandby(watch.standby());
       else listener.handleCommand(command);
     }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.storage;
 
 import dev.weir.runtime.platform.ThreadScheduler;
+import dev.weir.runtime.platform.Timeline;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -95,6 +96,7 @@ final class S3Attempt {
     currentRequest = signedRequest;
     if (abortReason != null) signedRequest.abort();
     Future<?> timer = startTimer(request.expectedBytes());
+    long startNanos = System.nanoTime();
     Response response;
     try (CloseableHttpResponse head = endpoint.getConnections().sendRequest(signedRequest)) {
       HttpEntity entity = head.getEntity();
@@ -111,6 +113,15 @@ final class S3Attempt {
     } finally {
       timer.cancel(false);
       currentRequest = null;
+    }
+    if (Timeline.isEnabled()) {
+      Timeline.logEvent(
+          "store_request method=%s server=%s bytes=%d ms=%d"
+              .formatted(
+                  request.method(),
+                  signedRequest.getURI().getAuthority(),
+                  request.body().remaining() + response.body.length,
+                  TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     }
     if (response.head.getStatusLine().getStatusCode() / 100 != 2) {
       throw createFailure(request, response);

@@ -176,6 +176,7 @@ public final class KeyedTask<K, T, R> extends Task {
       phase = Phase.PROCESSING_BATCH;
     } else if (message instanceof Progress next) {
       progress = next;
+      if (next.isBarrier()) logPhase("aligned", checkpoint);
       phase = Phase.FIRING_TIMERS;
     } else if (message instanceof ExchangeMessage.CreditRequest) {
       credits.addRequest(deferred.getRecordCount());
@@ -210,6 +211,7 @@ public final class KeyedTask<K, T, R> extends Task {
     phase = Phase.POLLING;
     if (!current.isBarrier()) return true;
     alignedNanos = getNanos();
+    logPhase("timers_fired", checkpoint);
     phase = Phase.RUNNING_CALLBACKS;
     chain.beginBarrier();
     return runCallbacks(current); // In this step, so that the barrier waits for no other task.

@@ -7,6 +7,7 @@ import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
+import dev.weir.runtime.platform.Timeline;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
 import java.io.IOException;
@@ -51,6 +52,7 @@ public abstract class Task {
   private volatile boolean isCancelled;
   private volatile long completedCheckpoint;
   private boolean isStopped;
+  private boolean awaitsTrigger;
 
   protected Task(TaskEnvironment environment, int stage, int task) {
     this.environment = environment;
@@ -134,13 +136,24 @@ public abstract class Task {
 
   /** Returns whether the task must not produce records at present. */
   protected final boolean isBackPressured(boolean isStateFull) {
-    return chain.isBlocked() || environment.gate().isClosed(checkpoint, isStateFull);
+    if (chain.isBlocked()) return true;
+    awaitsTrigger = environment.gate().isClosed(checkpoint, isStateFull);
+    return awaitsTrigger;
+  }
+
+  /** Adds the end of a phase of the checkpoint {@code number} to the {@link Timeline}. */
+  protected final void logPhase(String event, long number) {
+    if (!Timeline.isEnabled()) return;
+    Timeline.logEvent(
+        "%s checkpoint=%d stage=%d task=%d %s"
+            .formatted(event, number, stage, task, meter.describeTotals()));
   }
 
   /** Hands the task's state and output to the worker, after the barrier was sent. */
   protected final void completeCheckpoint(
       long completed, TaskSnapshot.State state, CheckpointTimings timings) {
     completedCheckpoint = completed;
+    logPhase("snapshot_taken", completed);
     environment
         .listener()
         .handleSnapshot(
@@ -178,7 +191,7 @@ public abstract class Task {
       stopTask();
       return false;
     } finally {
-      meter.endSlice(getNanos(), recordCount, findBlockedChannel());
+      meter.endSlice(getNanos(), recordCount, findBlockedChannel(), awaitsTrigger);
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,11 @@ public final class TaskMeter {
   private long recordCount;
   private long busyNanos;
   private long blockedNanos;
+  private long gatedNanos;
   private long transitionNanos;
   private boolean isBusy;
   private boolean isBlocked;
+  private boolean isGated;
   private @Nullable Channel lastBlockedChannel;
 
   /** Only the task calls this, so the increment needs no atomic instruction. */
@@ -73,14 +76,19 @@ public final class TaskMeter {
     accumulateTime(nowNanos);
     isBusy = true;
     isBlocked = false;
+    isGated = false;
   }
 
   synchronized void endSlice(
-      long nowNanos, long totalRecordCount, @Nullable Channel blockedChannel) {
+      long nowNanos,
+      long totalRecordCount,
+      @Nullable Channel blockedChannel,
+      boolean awaitsTrigger) {
     accumulateTime(nowNanos);
     recordCount = totalRecordCount;
     isBusy = false;
     isBlocked = blockedChannel != null;
+    isGated = awaitsTrigger && !isBlocked;
     if (isBlocked) lastBlockedChannel = blockedChannel;
   }
 
@@ -89,9 +97,23 @@ public final class TaskMeter {
     return new Sample(nowNanos, recordCount, busyNanos, blockedNanos, lastBlockedChannel);
   }
 
+  /**
+   * Returns the running totals as fields of the timeline. A task is blocked while it has no credit,
+   * and gated while its state or output is full until the next trigger.
+   */
+  synchronized String describeTotals() {
+    return "records=%d busy_ms=%d blocked_ms=%d gated_ms=%d"
+        .formatted(
+            recordCount,
+            TimeUnit.NANOSECONDS.toMillis(busyNanos),
+            TimeUnit.NANOSECONDS.toMillis(blockedNanos),
+            TimeUnit.NANOSECONDS.toMillis(gatedNanos));
+  }
+
   private void accumulateTime(long nowNanos) {
     if (isBusy) busyNanos += nowNanos - transitionNanos;
     if (isBlocked) blockedNanos += nowNanos - transitionNanos;
+    if (isGated) gatedNanos += nowNanos - transitionNanos;
     transitionNanos = nowNanos;
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.platform.Timeline;
 import dev.weir.runtime.protocol.RestoreTimings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -57,6 +58,7 @@ final class RecoveryTrace {
         .forEach(
             (name, nanos) ->
                 events.add(name + " " + TimeUnit.NANOSECONDS.toMillis(nanos - decisionNanos)));
+    Timeline.logEvent("epoch_written", "epoch", epoch, "decision_ms", nowMillis - decisionMillis);
     recordEvent("epoch written", "");
   }
 
@@ -65,6 +67,7 @@ final class RecoveryTrace {
   }
 
   void recordSinkOpened(String workerName) {
+    Timeline.logEvent("sink_fenced", "epoch", epoch);
     recordEvent("sink fenced", " on " + workerName);
   }
 
@@ -117,7 +120,6 @@ final class RecoveryTrace {
   }
 
   void recordSave(CheckpointStatus status) {
-    if (!isOpen) return;
     recordStep(
         status.checkpoint(),
         "saved",
@@ -155,6 +157,7 @@ final class RecoveryTrace {
   }
 
   private void recordStep(long checkpoint, String step, String detail) {
+    Timeline.logEvent(step.replace(' ', '_'), "epoch", epoch, "checkpoint", checkpoint);
     if (checkpoint < firstCheckpoint + MAX_CHECKPOINT_COUNT)
       recordEvent("#" + checkpoint + " " + step, detail);
   }
