@@ -48,6 +48,13 @@ final class RuleOptions {
       description = "As for the job.")
   private Duration maxClockJump = Duration.ofHours(1);
 
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "DURATION|off",
+      description =
+          "As for the job. Unless it is off, the advances in commit records are replayed.")
+  private String idleTimeout = "off";
+
   @Option(names = "--feeder-limit-w", paramLabel = "WATTS", description = "As for the job.")
   private long defaultLimitW = 2_000_000;
 
@@ -87,6 +94,7 @@ final class RuleOptions {
         retention,
         clockConfirmation,
         maxClockJump,
+        !idleTimeout.equals("off"),
         defaultLimitW,
         readLimits(),
         new ClockDecisions(clockJumpDecisions));

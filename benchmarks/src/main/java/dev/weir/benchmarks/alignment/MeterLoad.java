@@ -74,6 +74,7 @@ record MeterLoad(History history, int rate, Duration fetchDelay) implements Load
             Duration.ofDays(35),
             Rules.DEFAULT_CLOCK_CONFIRMATION,
             Duration.ofHours(1),
+            /* hasIdleTimeout= */ false,
             2_000_000,
             Map.of(),
             new ClockDecisions(List.of()));

@@ -47,6 +47,7 @@ public final class MeterJob implements Job {
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())
                 .withFutureLimit(InputRecord::timestamp, ScreenFunction.MAX_FUTURE)
                 .withRetention(parameters.retention())
+                .withIdleTimeout(parameters.idleTimeout())
                 .withMaxDrift(arguments.getSetting("max-drift", "10m", Durations::parseDuration)));
 
     FunctionStream<Reading> screened = readings.applyFunction("screen", new ScreenFunction());

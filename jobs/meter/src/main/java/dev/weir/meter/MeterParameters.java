@@ -5,6 +5,7 @@ import dev.weir.api.Durations;
 import dev.weir.api.JobArguments;
 import java.time.Duration;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /** The flags that affect the job's results. */
 public record MeterParameters(
@@ -13,7 +14,9 @@ public record MeterParameters(
     Duration retention,
     Duration clockConfirmation,
     Duration maxClockJump,
+    @Nullable Duration idleTimeout,
     FeederLimits feederLimits) {
+  private static final String OFF = "off";
 
   public static MeterParameters parseArguments(JobArguments arguments) {
     Duration maxClockJump = arguments.getDuration("max-clock-jump", Duration.ofHours(1));
@@ -21,12 +24,23 @@ public record MeterParameters(
       throw new ConfigurationException(
           "Invalid --max-clock-jump=0s: expected a positive duration, or no clock could advance");
     }
+    String idleTimeout =
+        arguments.getAddedParameter("idle-timeout", OFF, OFF, MeterParameters::normalizeTimeout);
     return new MeterParameters(
         arguments.getParameter("time-zone", "Europe/London", ZoneId::of),
         arguments.getDuration("allowed-delay", Duration.ofSeconds(30)),
         arguments.getDuration("retention", Duration.ofDays(35)),
         arguments.getAddedParameter("clock-confirmation", "1m", "0s", Durations::parseDuration),
         maxClockJump,
+        idleTimeout.equals(OFF) ? null : Durations.parseDuration(idleTimeout),
         FeederLimits.parseArguments(arguments));
+  }
+
+  private static String normalizeTimeout(String text) {
+    if (text.equals(OFF)) return text;
+    Duration timeout = Durations.parseDuration(text);
+    if (timeout.isZero())
+      throw new IllegalArgumentException("expected a positive duration, or off");
+    return Durations.formatDuration(timeout);
   }
 }

@@ -197,15 +197,17 @@ final class FaultTestCluster implements AutoCloseable {
       verifyOutput();
     }
 
-    void verifyOutput() throws IOException {
-      assertSuccess(
-          cluster.runCommand(
+    void verifyOutput(String... flags) throws IOException {
+      List<String> arguments =
+          new ArrayList<>(
               List.of(
                   "verify",
                   "--input=" + input,
                   "--output=" + output,
                   "--input-format=json",
-                  "--threads=2")));
+                  "--threads=2"));
+      arguments.addAll(List.of(flags));
+      assertSuccess(cluster.runCommand(arguments));
     }
   }
 }

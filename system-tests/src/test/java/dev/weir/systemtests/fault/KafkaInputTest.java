@@ -2,6 +2,7 @@ package dev.weir.systemtests.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.chaos.OutputKind;
 import dev.weir.cli.chaos.cluster.ChaosCluster.Role;
@@ -56,6 +57,35 @@ class KafkaInputTest extends FaultTest {
     cluster.listNodes(Role.WORKER).getFirst().process().wipe();
     job.stopAndVerify();
     assertThat(job.readCommits().getLast().getOffset(newPartition)).isEqualTo(140);
+  }
+
+  @Test
+  void closesWindowsWhilePartitionIsSilent() throws Exception {
+    MeterJob job = fixture.new MeterJob("silent", OutputKind.KAFKA);
+    KafkaLocation staging = job.input.resolveTopic("staging");
+    job.generateLoad();
+    job.submitJob("--idle-timeout=2s");
+    job.waitUntilCaughtUp();
+    long silentWatermark = job.readCommits().getLast().watermark();
+    job.generateLoad(staging);
+    try (KafkaProducer<byte[], byte[]> producer = createProducer(job.input, Map.of())) {
+      for (int partition = 1; partition < FaultTestCluster.PARTITION_COUNT; partition++)
+        copyPartition(staging, job.input, partition, producer);
+      cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+      // An invalid record keeps partition 1 from becoming idle, and has no other effect.
+      FaultTestCluster.waitUntil(
+          () -> {
+            producer.send(new ProducerRecord<>(job.input.topic(), 1, null, new byte[1])).get();
+            return job.readCommits().getLast();
+          },
+          commit -> commit.watermark() > silentWatermark + Duration.ofMinutes(15).toMillis());
+      copyPartition(staging, job.input, 0, producer);
+    }
+    job.waitUntilCaughtUp();
+    fixture.getClient().stopJob(job.name);
+
+    job.verifyOutput("--idle-timeout=2s");
+    assertThatThrownBy(job::verifyOutput).hasMessageContaining("--idle-timeout is off");
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.weir.api.sink;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete false until the output has the rows of all state that the job started with;
  *     null in a checkpoint that was saved without it
  * @param watermark the job watermark, up to which all timers have fired; null if it is infinite
+ * @param advances the clock advances of idle partitions since the previous commit record, in order
  */
 public record CommitRecord(
     long checkpoint,
@@ -28,7 +31,32 @@ public record CommitRecord(
     @Nullable String checkpointId,
     long epoch,
     @Nullable Boolean isComplete,
-    @Nullable Long watermark) {
+    @Nullable Long watermark,
+    List<ClockAdvance> advances) {
+  /** Creates a record without advances. */
+  public CommitRecord(
+      long checkpoint,
+      Map<String, Long> offsets,
+      Map<String, Long> startOffsets,
+      List<Integer> finished,
+      String jobId,
+      @Nullable String checkpointId,
+      long epoch,
+      @Nullable Boolean isComplete,
+      @Nullable Long watermark) {
+    this(
+        checkpoint,
+        offsets,
+        startOffsets,
+        finished,
+        jobId,
+        checkpointId,
+        epoch,
+        isComplete,
+        watermark,
+        List.of());
+  }
+
   /**
    * Creates the record of a checkpoint that was saved without {@link #isComplete} and a watermark.
    */
@@ -62,5 +90,29 @@ public record CommitRecord(
       String jobId,
       long epoch) {
     this(checkpoint, offsets, finished, jobId, null, epoch);
+  }
+
+  /**
+   * Returns the record of a publication that also covers the checkpoints of {@code earlierRecords},
+   * which are in order. Of the advances at one offset of a partition, only the last matters.
+   */
+  public CommitRecord withEarlierAdvances(List<CommitRecord> earlierRecords) {
+    Map<Map.Entry<String, Long>, ClockAdvance> advancesByPosition = new LinkedHashMap<>();
+    Stream.concat(earlierRecords.stream(), Stream.of(this))
+        .flatMap(record -> record.advances().stream())
+        .forEach(
+            advance ->
+                advancesByPosition.put(Map.entry(advance.partition(), advance.offset()), advance));
+    return new CommitRecord(
+        checkpoint,
+        offsets,
+        startOffsets,
+        finished,
+        jobId,
+        checkpointId,
+        epoch,
+        isComplete,
+        watermark,
+        List.copyOf(advancesByPosition.values()));
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param futureLimit see {@link #withFutureLimit}, or null
  * @param retention see {@link #withRetention}, or null
  * @param maxDrift a partition is paused while its watermark is this far ahead of one with a backlog
+ * @param idleTimeout see {@link #withIdleTimeout}, or null
  */
 public record EventTime<T>(
     ToLongFunction<? super T> clock,
@@ -32,7 +33,8 @@ public record EventTime<T>(
     Duration maxClockRegression,
     @Nullable FutureLimit<T> futureLimit,
     @Nullable Duration retention,
-    Duration maxDrift) {
+    Duration maxDrift,
+    @Nullable Duration idleTimeout) {
   /** The clock value of a record that does not move the clock. */
   public static final long NO_CLOCK = Long.MIN_VALUE;
 
@@ -45,6 +47,10 @@ public record EventTime<T>(
     checkNotNegative("allowedDelay", allowedDelay);
     checkNotNegative("clockConfirmation", clockConfirmation);
     if (retention != null) checkNotNegative("retention", retention);
+    if (idleTimeout != null && !idleTimeout.isPositive()) {
+      throw new ConfigurationException(
+          "Invalid idleTimeout=%s: expected a positive duration".formatted(idleTimeout));
+    }
   }
 
   /**
@@ -60,7 +66,8 @@ public record EventTime<T>(
         UNLIMITED,
         null,
         null,
-        Duration.ofMinutes(10));
+        Duration.ofMinutes(10),
+        null);
   }
 
   /** Keeps a stray clock value from moving the clock by more than {@code newConfirmation}. */
@@ -73,7 +80,8 @@ public record EventTime<T>(
         maxClockRegression,
         futureLimit,
         retention,
-        maxDrift);
+        maxDrift,
+        idleTimeout);
   }
 
   /**
@@ -89,7 +97,8 @@ public record EventTime<T>(
         newMaxClockRegression,
         futureLimit,
         retention,
-        maxDrift);
+        maxDrift,
+        idleTimeout);
   }
 
   /**
@@ -106,7 +115,8 @@ public record EventTime<T>(
         maxClockRegression,
         new FutureLimit<>(timestamp, maxLead),
         retention,
-        maxDrift);
+        maxDrift,
+        idleTimeout);
   }
 
   /**
@@ -124,7 +134,8 @@ public record EventTime<T>(
         maxClockRegression,
         futureLimit,
         newRetention,
-        maxDrift);
+        maxDrift,
+        idleTimeout);
   }
 
   public EventTime<T> withMaxDrift(Duration newMaxDrift) {
@@ -136,7 +147,30 @@ public record EventTime<T>(
         maxClockRegression,
         futureLimit,
         retention,
-        newMaxDrift);
+        newMaxDrift,
+        idleTimeout);
+  }
+
+  /**
+   * Keeps a silent partition from holding the watermark back. A partition is <em>idle</em> if its
+   * input confirms that it is read to its end, and it has had no record for {@code newIdleTimeout}.
+   * At each checkpoint, its clock is then raised to the lowest saved clock of the source's
+   * partitions that are not idle, or, if it has none, to that of the job's other streams. Commit
+   * records list these advances, and the results follow from the input and from them.
+   *
+   * @param newIdleTimeout null if no partition is ever idle
+   */
+  public EventTime<T> withIdleTimeout(@Nullable Duration newIdleTimeout) {
+    return new EventTime<>(
+        clock,
+        allowedDelay,
+        clockConfirmation,
+        maxClockJump,
+        maxClockRegression,
+        futureLimit,
+        retention,
+        maxDrift,
+        newIdleTimeout);
   }
 
   /** Returns whether {@link #withClockLimits} has set a limit. */

@@ -1,6 +1,7 @@
 package dev.weir.api.source;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,6 +30,15 @@ public interface SourceReader<T> extends AutoCloseable {
   /** Returns why the reader cannot reach its input at present, if it cannot. */
   default Optional<String> findOutage() {
     return Optional.empty();
+  }
+
+  /**
+   * Returns how long ago the input confirmed that {@code partition} has no further record, or
+   * nothing if that is in doubt. It is called after a read that returned {@link
+   * ReadStatus#CAUGHT_UP}, if the source has an {@link EventTime#withIdleTimeout idle timeout}.
+   */
+  default Optional<Duration> findEndAge(int partition) {
+    return findOutage().isEmpty() ? Optional.of(Duration.ZERO) : Optional.empty();
   }
 
   /**

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -48,6 +49,7 @@ public final class CommitRecordJson {
       for (int partition : commit.finished()) generator.writeNumber(partition);
       generator.writeEndArray();
       if (commit.watermark() != null) generator.writeNumberField("watermark", commit.watermark());
+      if (!commit.advances().isEmpty()) writeAdvances(generator, commit.advances());
       if (!commit.startOffsets().isEmpty())
         writeOffsets(generator, "start_offsets", commit.startOffsets());
       if (commit.isComplete() != null) generator.writeBooleanField("complete", commit.isComplete());
@@ -89,6 +91,19 @@ public final class CommitRecordJson {
     generator.writeEndObject();
   }
 
+  private static void writeAdvances(JsonGenerator generator, List<ClockAdvance> advances)
+      throws IOException {
+    generator.writeArrayFieldStart("advances");
+    for (ClockAdvance advance : advances) {
+      generator.writeStartObject();
+      generator.writeStringField("partition", advance.partition());
+      generator.writeNumberField("offset", advance.offset());
+      generator.writeNumberField("clock", advance.clock());
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+  }
+
   private static CommitRecord parseCommit(JsonParser parser) throws IOException {
     Long checkpoint = null;
     Map<String, Long> offsets = null;
@@ -99,6 +114,7 @@ public final class CommitRecordJson {
     Long epoch = null;
     Boolean isComplete = null;
     Long watermark = null;
+    List<ClockAdvance> advances = List.of();
     Long formatVersion = null;
     expectNextToken(parser, JsonToken.START_OBJECT);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -108,15 +124,13 @@ public final class CommitRecordJson {
         case "start_offsets" -> startOffsets = parseOffsets(parser);
         case "finished" -> finished = parseFinished(parser);
         case "watermark" -> watermark = parseLong(parser);
+        case "advances" -> advances = parseAdvances(parser);
         case "complete" -> isComplete = parseBoolean(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
         case "job_id" -> jobId = parseString(parser);
         case "checkpoint_id" -> checkpointId = parseString(parser);
-        default -> {
-          parser.nextToken();
-          parser.skipChildren();
-        }
+        default -> skipValue(parser);
       }
     }
     if (parser.nextToken() != null) throw new JsonParseException(parser, "data after the object");
@@ -134,7 +148,38 @@ public final class CommitRecordJson {
         checkpointId,
         requireField(parser, "epoch", epoch),
         isComplete,
-        watermark);
+        watermark,
+        advances);
+  }
+
+  private static List<ClockAdvance> parseAdvances(JsonParser parser) throws IOException {
+    List<ClockAdvance> advances = new ArrayList<>();
+    expectNextToken(parser, JsonToken.START_ARRAY);
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      expectCurrentToken(parser, JsonToken.START_OBJECT);
+      String partition = null;
+      Long offset = null;
+      Long clock = null;
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        switch (name) {
+          case "partition" -> partition = parseString(parser);
+          case "offset" -> offset = parseLong(parser);
+          case "clock" -> clock = parseLong(parser);
+          default -> skipValue(parser);
+        }
+      }
+      advances.add(
+          new ClockAdvance(
+              requireField(parser, "partition", partition),
+              requireField(parser, "offset", offset),
+              requireField(parser, "clock", clock)));
+    }
+    return advances;
+  }
+
+  private static void skipValue(JsonParser parser) throws IOException {
+    parser.nextToken();
+    parser.skipChildren();
   }
 
   private static Map<String, Long> parseOffsets(JsonParser parser) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,35 @@ class CommitRecordJsonTest {
 
     assertThat(json).asString(UTF_8).contains("\"watermark\":900,");
     assertThat(CommitRecordJson.decodeCommit(json)).isEqualTo(commit);
+  }
+
+  @Test
+  void listsTheLastAdvanceAtEachOffsetOfCombinedCheckpoints() {
+    CommitRecord commit =
+        createAdvance(5, 300)
+            .withEarlierAdvances(List.of(createAdvance(2, 100), createAdvance(5, 200)));
+    byte[] json = CommitRecordJson.encodeCommit(commit);
+
+    assertThat(json)
+        .asString(UTF_8)
+        .contains(
+            """
+        "advances":[{"partition":"0","offset":2,"clock":100},{"partition":"0","offset":5,"clock":300}],""");
+    assertThat(CommitRecordJson.decodeCommit(json)).isEqualTo(commit);
+  }
+
+  private static CommitRecord createAdvance(long offset, long clock) {
+    return new CommitRecord(
+        7,
+        Map.of("0", offset),
+        Map.of(),
+        List.of(),
+        "job",
+        null,
+        3,
+        true,
+        clock,
+        List.of(new ClockAdvance("0", offset, clock)));
   }
 
   @Test

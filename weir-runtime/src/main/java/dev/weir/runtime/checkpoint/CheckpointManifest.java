@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.state.HashRange;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,7 @@ public record CheckpointManifest(
     List<StagedPart> output,
     List<ReplacedSource> replacedSources) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 6, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public CheckpointManifest {
     replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
@@ -69,6 +71,21 @@ public record CheckpointManifest(
             .allMatch(PartitionPosition::isFinished)
         && operators.stream().allMatch(operator -> operator.watermark() == Long.MAX_VALUE)
         && !hasPendingKeys();
+  }
+
+  /** Returns the clock to which the idle partitions of each source may be raised. */
+  public Map<String, Long> computeIdleClocks() {
+    Map<String, Long> clocksBySource = new LinkedHashMap<>();
+    for (SourceSnapshot source : sources) {
+      if (source.partitions().stream().allMatch(partition -> partition.idleness() == null))
+        continue;
+      OptionalLong clock = source.findLowestActiveClock();
+      if (clock.isEmpty())
+        clock =
+            sources.stream().flatMapToLong(other -> other.findLowestActiveClock().stream()).min();
+      clock.ifPresent(value -> clocksBySource.put(source.name(), value));
+    }
+    return clocksBySource;
   }
 
   public boolean hasPendingKeys() {
@@ -110,12 +127,16 @@ public record CheckpointManifest(
   public CommitRecord createCommitRecord(long epoch) {
     Map<String, Long> offsets = new LinkedHashMap<>();
     Map<String, Long> startOffsets = new LinkedHashMap<>();
+    List<ClockAdvance> advances = new ArrayList<>();
     for (int index = 0; index < sources.size(); index++) {
       SourceSnapshot source = sources.get(index);
-      for (PartitionPosition position : source.listPositions()) {
+      for (PartitionState partition : source.partitions()) {
+        PartitionPosition position = partition.position();
         String name = PartitionState.formatName(index, source.name(), position.partition());
         offsets.put(name, position.offset());
         if (position.startOffset() != 0) startOffsets.put(name, position.startOffset());
+        if (partition.idleness() == PartitionState.Idleness.ADVANCED)
+          advances.add(new ClockAdvance(name, position.offset(), partition.clock()));
       }
     }
     List<Integer> finished =
@@ -135,6 +156,7 @@ public record CheckpointManifest(
         checkpointId,
         epoch,
         predatesScans ? null : !hasPendingKeys(),
-        predatesScans || isInfinite ? null : watermark);
+        predatesScans || isInfinite ? null : watermark,
+        advances);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstValues the one or two clock values of a partition whose clock awaits the third
  * @param firstOffset only in manifest version 5: the offset of the only record that has set the
  *     clock, or null
+ * @param idleness null if the partition is not idle, and before manifest version 7
  */
 public record PartitionState(
     PartitionPosition position,
@@ -22,7 +23,8 @@ public record PartitionState(
     @Nullable Run run,
     @Nullable Long expiryLimit,
     List<Long> firstValues,
-    @Nullable Long firstOffset) {
+    @Nullable Long firstOffset,
+    @Nullable Idleness idleness) {
   public PartitionState {
     firstValues = Objects.requireNonNullElse(firstValues, List.of());
   }
@@ -33,11 +35,17 @@ public record PartitionState(
       long watermark,
       @Nullable Run run,
       @Nullable Long expiryLimit) {
-    this(position, clock, watermark, run, expiryLimit, List.of(), null);
+    this(position, clock, watermark, run, expiryLimit, List.of(), null, null);
   }
 
   /** The bounds of the clock values that were ahead since the clock last advanced. */
   public record Run(long earliest, long latest) {}
+
+  /** Whether this barrier has raised the clock of an idle partition. */
+  public enum Idleness {
+    UNCHANGED,
+    ADVANCED
+  }
 
   /** Returns the name of a partition in commit records and in {@code --on-clock-jump}. */
   public static String formatName(int sourceIndex, String sourceName, int partition) {
@@ -53,7 +61,8 @@ public record PartitionState(
   public PartitionState raiseExpiryLimit(long minLimit) {
     return minLimit <= getExpiryLimit()
         ? this
-        : new PartitionState(position, clock, watermark, run, minLimit, firstValues, firstOffset);
+        : new PartitionState(
+            position, clock, watermark, run, minLimit, firstValues, firstOffset, idleness);
   }
 
   /** Returns this state with a position from which reading continues. */
@@ -66,10 +75,16 @@ public record PartitionState(
             position.details(),
             position.startOffset());
     return new PartitionState(
-        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset);
+        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness);
   }
 
   public PartitionState withFirstValues(List<Long> newFirstValues) {
-    return new PartitionState(position, clock, watermark, run, expiryLimit, newFirstValues, null);
+    return new PartitionState(
+        position, clock, watermark, run, expiryLimit, newFirstValues, null, idleness);
+  }
+
+  public PartitionState withIdleness(Idleness newIdleness) {
+    return new PartitionState(
+        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, newIdleness);
   }
 }

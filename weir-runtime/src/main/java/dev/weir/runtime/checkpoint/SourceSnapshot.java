@@ -2,6 +2,7 @@ package dev.weir.runtime.checkpoint;
 
 import dev.weir.api.source.PartitionPosition;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * All or some partitions of one source, in partition order.
@@ -33,6 +34,16 @@ public record SourceSnapshot(String name, List<PartitionState> partitions, boole
         .mapToLong(PartitionState::clock)
         .min()
         .orElse(Long.MIN_VALUE);
+  }
+
+  /** Returns the lowest clock of a stream's partitions that are neither idle nor finished. */
+  OptionalLong findLowestActiveClock() {
+    return partitions.stream()
+        .filter(
+            partition ->
+                !isTable && partition.idleness() == null && !partition.position().isFinished())
+        .mapToLong(PartitionState::clock)
+        .min();
   }
 
   /** Returns the minimum expiry limit of the partitions. */

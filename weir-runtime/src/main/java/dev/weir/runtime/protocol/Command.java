@@ -162,6 +162,7 @@ public sealed interface Command {
    * saved checkpoint has no pending keys.
    *
    * @param watermarkLimits those of the checkpoint after this one
+   * @param idleClocksBySource to which idle partitions may be raised, from the saved checkpoint
    */
   record Trigger(
       AttemptId attempt,
@@ -169,7 +170,8 @@ public sealed interface Command {
       long publishedCheckpoint,
       boolean isLast,
       boolean isScanComplete,
-      List<Long> watermarkLimits)
+      List<Long> watermarkLimits,
+      Map<String, Long> idleClocksBySource)
       implements AttemptCommand {}
 
   /**

@@ -351,6 +351,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     if (trigger.isLast()) gate.recordLastCheckpoint(trigger.checkpoint());
     if (trigger.isScanComplete()) gate.recordScanComplete();
     gate.setWatermarkLimits(trigger.watermarkLimits());
+    tasks.getSourceTasks().forEach(task -> task.setIdleClock(trigger.idleClocksBySource()));
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
   }

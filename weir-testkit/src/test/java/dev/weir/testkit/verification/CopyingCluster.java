@@ -51,7 +51,7 @@ final class CopyingCluster {
     Object interceptCall(Object[] arguments, Callable<Object> original) throws Exception;
   }
 
-  final EventLoop loop = new EventLoop(1, false);
+  final EventLoop loop;
   final SimulatedCluster cluster;
   final ClusterClient client;
   final SimulatedSource<Long> input;
@@ -78,6 +78,11 @@ final class CopyingCluster {
   }
 
   CopyingCluster(int workerCount, long stagedOutputLimitBytes) {
+    this(workerCount, stagedOutputLimitBytes, 1);
+  }
+
+  CopyingCluster(int workerCount, long stagedOutputLimitBytes, long seed) {
+    loop = new EventLoop(seed, false);
     cluster =
         new SimulatedCluster(
             loop, new ClusterSettings(2, workerCount, 1, 16 << 20, 0, stagedOutputLimitBytes));

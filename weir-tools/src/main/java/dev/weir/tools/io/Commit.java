@@ -25,11 +25,15 @@ public record Commit(
     Map<Integer, Long> startOffsets,
     String jobId,
     @Nullable Boolean isComplete,
-    @Nullable Long watermark) {
+    @Nullable Long watermark,
+    List<Advance> advances) {
+  /** An idle partition's clock was raised before its record at {@code offset}. */
+  public record Advance(int partition, long offset, long clock) {}
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   public Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
-    this(checkpoint, offsets, finished, Map.of(), "", null, null);
+    this(checkpoint, offsets, finished, Map.of(), "", null, null, List.of());
   }
 
   public static Commit parseJson(byte[] json) {
@@ -44,6 +48,13 @@ public record Commit(
       Map<Integer, Long> startOffsets = new TreeMap<>();
       for (Map.Entry<String, JsonNode> start : root.path("start_offsets").properties())
         startOffsets.put(Integer.valueOf(start.getKey()), readInteger(start.getValue()));
+      List<Advance> advances = new ArrayList<>();
+      for (JsonNode advance : root.path("advances"))
+        advances.add(
+            new Advance(
+                Integer.parseInt(advance.path("partition").asText()),
+                readInteger(advance.path("offset")),
+                readInteger(advance.path("clock"))));
       JsonNode complete = root.get("complete");
       if (complete != null && !complete.isBoolean())
         throw new IllegalArgumentException("expected a boolean");
@@ -54,7 +65,8 @@ public record Commit(
           startOffsets,
           root.path("job_id").asText(),
           complete == null ? null : complete.booleanValue(),
-          root.has("watermark") ? readInteger(root.path("watermark")) : null);
+          root.has("watermark") ? readInteger(root.path("watermark")) : null,
+          advances);
     } catch (IOException | IllegalArgumentException _) {
       throw new VerificationException(
           "malformed commit record " + new String(json, StandardCharsets.UTF_8));

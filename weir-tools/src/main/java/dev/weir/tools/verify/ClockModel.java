@@ -1,5 +1,6 @@
 package dev.weir.tools.verify;
 
+import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.verify.ClockDecisions.Decision;
@@ -81,6 +82,15 @@ final class ClockModel {
     if (clock == NO_CLOCK) firstValues.add(reading.receivedAt());
     else advanceClock(reading.receivedAt());
     return true;
+  }
+
+  /** Applies an advance that a commit record lists. */
+  void raiseClock(Commit.Advance advance) {
+    if (advance.clock() < clock) {
+      throw new VerificationException("%s would lower the clock %d".formatted(advance, clock));
+    }
+    clock = advance.clock();
+    run = null;
   }
 
   private void advanceClock(long receivedAt) {

@@ -4,7 +4,9 @@ import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.Reading;
 import dev.weir.tools.io.Row;
 import dev.weir.tools.io.RowStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ final class PartitionModel {
   private final Map<Long, Rules.Tariff> tariffsByTimestamp = new HashMap<>();
   private final List<Totals.Bill> changedBills = new ArrayList<>();
   private final ClockModel clock;
+  private final Deque<Commit.Advance> advances = new ArrayDeque<>(); // Of the current commit.
   private int commitIndex;
 
   /** Both lists are in ascending time order. */
@@ -53,6 +56,7 @@ final class PartitionModel {
     this.emitsEveryBill = emitsEveryBill;
     this.digest = digest;
     this.collector = collector;
+    loadAdvances();
   }
 
   void processRecord(Reading reading, long offset) {
@@ -65,6 +69,7 @@ final class PartitionModel {
       return;
     }
     digest.publishedRecordCount++;
+    applyAdvances(offset);
     String reason = applyRules(reading, offset);
     if (reason != null)
       emitRow(new Row(RowStream.REJECTED, partition, offset, Row.encodeLabel(reason), 0));
@@ -168,7 +173,20 @@ final class PartitionModel {
     }
   }
 
+  private void loadAdvances() {
+    if (commitIndex == commits.size()) return;
+    for (Commit.Advance advance : commits.get(commitIndex).advances()) {
+      if (advance.partition() == partition) advances.add(advance);
+    }
+  }
+
+  private void applyAdvances(long offset) {
+    while (!advances.isEmpty() && advances.getFirst().offset() <= offset)
+      clock.raiseClock(advances.removeFirst());
+  }
+
   private void finishCommit() {
+    applyAdvances(Long.MAX_VALUE);
     for (SavedBills.Scan scan : savedBills.getScans()) {
       if (scan.firstIndex() <= commitIndex && commitIndex <= scan.lastIndex())
         addRepeatedBills(scan);
@@ -183,6 +201,7 @@ final class PartitionModel {
     if (commit.hasPartition(partition) && !commit.finished().contains(partition))
       digest.watermarks[commitIndex] = clock.getWatermark();
     commitIndex++;
+    loadAdvances();
   }
 
   private void emitRevisionZero(Totals.Window window) {

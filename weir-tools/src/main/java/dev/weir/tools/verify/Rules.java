@@ -14,6 +14,7 @@ public record Rules(
     Duration retention,
     Duration clockConfirmation,
     Duration maxClockJump,
+    boolean hasIdleTimeout,
     long defaultLimitW,
     Map<Long, Long> limitsByFeederId,
     ClockDecisions clockDecisions) {

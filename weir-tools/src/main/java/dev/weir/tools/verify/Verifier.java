@@ -80,6 +80,7 @@ public final class Verifier {
     for (int index = 0; index < commits.size(); index++) {
       commitIndexes.put(commits.get(index).checkpoint(), index);
       if (index > 0) checkSuccession(commits.get(index - 1), commits.get(index));
+      checkAdvances(index);
     }
     savedBills = new SavedBills(history, initialState, rules, commits);
   }
@@ -169,6 +170,26 @@ public final class Verifier {
       for (long offset : commit.offsets()) hash = Hashes.addValue(hash, offset);
     }
     return hash;
+  }
+
+  private void checkAdvances(int commitIndex) {
+    Commit commit = commits.get(commitIndex);
+    for (Commit.Advance advance : commit.advances()) {
+      if (!rules.hasIdleTimeout()) {
+        throw new VerificationException(
+            "checkpoint %d advances an idle partition, but --idle-timeout is off"
+                .formatted(commit.checkpoint()));
+      }
+      int partition = advance.partition();
+      long firstOffset = commitIndex == 0 ? 0 : commits.get(commitIndex - 1).getOffset(partition);
+      if (!commit.hasPartition(partition)
+          || advance.offset() < firstOffset
+          || advance.offset() > commit.getOffset(partition)) {
+        throw new VerificationException(
+            "checkpoint %d has %s, which is outside its input"
+                .formatted(commit.checkpoint(), advance));
+      }
+    }
   }
 
   private static void checkSuccession(Commit previous, Commit next) {

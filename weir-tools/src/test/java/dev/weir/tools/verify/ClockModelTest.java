@@ -184,6 +184,7 @@ class ClockModelTest {
         Duration.ofDays(1),
         Duration.ofSeconds(confirmation),
         Duration.ofHours(1),
+        /* hasIdleTimeout= */ false,
         1000,
         Map.of(),
         new ClockDecisions(List.of(decisions)));

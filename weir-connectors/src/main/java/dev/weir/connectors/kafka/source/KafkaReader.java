@@ -10,6 +10,7 @@ import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.registry.SchemaPendingException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -131,6 +132,13 @@ final class KafkaReader<T> implements SourceReader<T> {
         .flatMap(lookup -> lookup == null ? Stream.empty() : lookup.findOutage().stream())
         .findFirst()
         .or(() -> fetcher.confirmation.findOutage(MonotonicTime.INSTANCE.milliseconds()));
+  }
+
+  @Override
+  public Optional<Duration> findEndAge(int partition) {
+    return fetcher.confirmation.isInDoubt(MonotonicTime.INSTANCE.milliseconds())
+        ? Optional.empty()
+        : getQueue(partition).findEndAge();
   }
 
   @Override

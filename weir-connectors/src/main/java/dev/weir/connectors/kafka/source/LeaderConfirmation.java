@@ -25,6 +25,11 @@ final class LeaderConfirmation {
     lastMillis = nowMillis;
   }
 
+  /** Returns whether a recent look-up has not confirmed the leaders. */
+  synchronized boolean isInDoubt(long nowMillis) {
+    return cause != null && nowMillis - lastMillis < EXPIRY_MILLIS;
+  }
+
   /** Returns the time since the first unconfirmed look-up of an outage, or 0 without one. */
   synchronized long computeOutageMillis(long nowMillis) {
     return findOutage(nowMillis).isPresent() ? nowMillis - startMillis : 0;

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.connectors.kafka.MonotonicTime;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -267,7 +268,7 @@ final class PartitionQueue {
    * until that answer is overdue or a transaction holds records back.
    */
   EndOffset getEndOffset() {
-    boolean isDrained = !hasBacklog && failure == null && isEmpty();
+    boolean isDrained = hasNothingToRead();
     LogEnd end = logEnd;
     long ageMillis = MonotonicTime.INSTANCE.milliseconds() - end.observedMillis();
     boolean isCurrent =
@@ -277,6 +278,21 @@ final class PartitionQueue {
         end.offset(),
         isCurrent ? 0 : ageMillis,
         end.awaitsTransaction());
+  }
+
+  /** Returns the time since a broker reported an end that the task has reached. */
+  Optional<Duration> findEndAge() {
+    LogEnd end = logEnd;
+    return hasNothingToRead()
+            && end.offset() != EndOffset.UNKNOWN_OFFSET
+            && !end.awaitsTransaction()
+        ? Optional.of(
+            Duration.ofMillis(MonotonicTime.INSTANCE.milliseconds() - end.observedMillis()))
+        : Optional.empty();
+  }
+
+  private boolean hasNothingToRead() {
+    return !hasBacklog && failure == null && isEmpty();
   }
 
   synchronized void close() {

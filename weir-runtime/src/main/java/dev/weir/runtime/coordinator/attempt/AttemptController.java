@@ -341,7 +341,8 @@ public final class AttemptController {
             record.checkpoints().getPublishedNumber(),
             isLast,
             !saved.hasPendingKeys(),
-            HeldRecords.listWatermarkLimits(saved.operators())));
+            HeldRecords.listWatermarkLimits(saved.operators()),
+            saved.computeIdleClocks()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }

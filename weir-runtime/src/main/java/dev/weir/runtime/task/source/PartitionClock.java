@@ -73,6 +73,14 @@ final class PartitionClock {
     return false;
   }
 
+  /** Raises the clock of an idle partition, and returns whether it was below {@code newClock}. */
+  boolean raiseClock(long newClock) {
+    if (newClock <= clock) return false;
+    firstValues.clear();
+    moveClock(newClock);
+    return true;
+  }
+
   /** Returns false if the clock needs further values. */
   private boolean startClock(long value) {
     if (!eventTime.hasClockLimits()) {

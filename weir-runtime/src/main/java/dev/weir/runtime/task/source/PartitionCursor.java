@@ -15,7 +15,9 @@ import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.task.OperatorOutputs;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Applies one partition's records to its clock and passes them on, each with the partition's
  * watermark.
  *
- * <p>Invariant: the clock and watermark are functions of the consumed prefix, and the prefix ends
- * before a record that halts the job.
+ * <p>Invariant: the clock and watermark are functions of the consumed prefix and of the saved
+ * advances, and the prefix ends before a record that halts the job.
  */
 final class PartitionCursor<T> implements RecordConsumer<T> {
   private static final long UNKNOWN_TARGET = Long.MAX_VALUE;
@@ -40,6 +42,9 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private final Operator<Object> consumer;
   private final OperatorOutputs<T> outputs;
   private final PartitionPosition restoredPosition;
+  private final LongSupplier monotonicClock;
+  private final @Nullable IdleTracker idleTracker;
+  private PartitionState.@Nullable Idleness idleness;
   private long firstWatermark;
   private long recordCount;
   private long targetRecordCount = UNKNOWN_TARGET;
@@ -54,6 +59,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
       EventTime<T> eventTime,
       ClockJumpDecisions decisions,
       LongSupplier wallClock,
+      LongSupplier monotonicClock,
       RecordPosition position,
       Operator<Object> consumer,
       OperatorOutputs<T> outputs) {
@@ -63,6 +69,12 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     clockFunction = eventTime.clock();
     clock = new PartitionClock(restored, eventTime);
     guard = new ClockGuard<>(eventTime, clock, decisions, partitionName, wallClock);
+    this.monotonicClock = monotonicClock;
+    Duration idleTimeout = eventTime.idleTimeout();
+    idleTracker =
+        idleTimeout == null
+            ? null
+            : new IdleTracker(idleTimeout, restored.idleness() != null, monotonicClock.getAsLong());
     this.position = position;
     this.consumer = consumer;
     this.outputs = outputs;
@@ -86,7 +98,25 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     if (firstWatermark == Long.MIN_VALUE) firstWatermark = clock.getWatermark();
     hasCaughtUp |= !hasBacklog();
     pace = computePace();
-    return (int) (recordCount - previousCount);
+    int readCount = (int) (recordCount - previousCount);
+    if (idleTracker != null) {
+      long nowNanos = monotonicClock.getAsLong(); // A pause after this only ages the confirmation.
+      idleTracker.recordRead(
+          readCount,
+          status == ReadStatus.CAUGHT_UP ? reader.findEndAge(partition) : Optional.empty(),
+          nowNanos);
+    }
+    return readCount;
+  }
+
+  /** Decides, at a barrier, whether the partition is idle, and then raises its clock. */
+  void updateIdleness(long savedClock) {
+    idleness = null;
+    if (idleTracker == null || !isReadable()) return;
+    long nowNanos = monotonicClock.getAsLong();
+    if (clock.raiseClock(idleTracker.passBarrier(savedClock, nowNanos)))
+      idleness = PartitionState.Idleness.ADVANCED;
+    else if (idleTracker.isIdle(nowNanos)) idleness = PartitionState.Idleness.UNCHANGED;
   }
 
   @Override
@@ -172,13 +202,15 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         reader == null || restoredPosition.isFinished()
             ? restoredPosition
             : reader.getPosition(partition);
-    return clock.captureState(
-        new PartitionPosition(
-            partition,
-            current.offset(),
-            isFinished(),
-            current.details(),
-            restoredPosition.startOffset()));
+    PartitionState state =
+        clock.captureState(
+            new PartitionPosition(
+                partition,
+                current.offset(),
+                isFinished(),
+                current.details(),
+                restoredPosition.startOffset()));
+    return idleness == null ? state : state.withIdleness(idleness);
   }
 
   /** Returns this partition's share in the job watermark. */

@@ -4,6 +4,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -59,6 +61,7 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
   private volatile boolean hasReachedReplayTarget;
+  private volatile long idleClock = EventTime.NO_CLOCK;
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
@@ -95,6 +98,7 @@ public final class SourceTask<T> extends Task {
               node.eventTime(),
               assignment.decisions(),
               environment.platform().scheduler()::getEpochMillis,
+              this::getNanos,
               position,
               isTable
                   ? new TableFeed(node, state.position(), environment.tables(), consumer)
@@ -133,6 +137,11 @@ public final class SourceTask<T> extends Task {
    */
   public void setReplayTarget(double fraction) {
     backlogFraction = fraction;
+  }
+
+  /** Sets the clock to which idle partitions may be raised, before a checkpoint's trigger. */
+  public void setIdleClock(Map<String, Long> clocksBySource) {
+    idleClock = clocksBySource.getOrDefault(getSourceName(), EventTime.NO_CLOCK);
   }
 
   public boolean hasReachedReplayTarget() {
@@ -360,6 +369,7 @@ public final class SourceTask<T> extends Task {
     checkFinishedPartitions();
     environment.platform().observer().observeStep(ProtocolStep.BARRIER_INJECTED);
     long startDelayMillis = environment.gate().getMillisSinceTrigger(getNanos());
+    cursors.forEach(cursor -> cursor.updateIdleness(idleClock));
     List<PartitionState> partitions =
         cursors.stream().map(cursor -> cursor.captureState(reader)).toList();
     Optional.ofNullable(reader).ifPresent(SourceReader::recordBarrier);

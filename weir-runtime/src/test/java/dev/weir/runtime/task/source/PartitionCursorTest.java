@@ -37,6 +37,7 @@ class PartitionCursorTest {
         EventTime.<Long>fromClock(time -> time, allowedDelay),
         new ClockJumpDecisions(Map.of()),
         () -> 0,
+        () -> 0,
         new RecordPosition(),
         _ -> {},
         null);

@@ -1,0 +1,62 @@
+package dev.weir.runtime.task.source;
+
+import static dev.weir.api.source.EventTime.NO_CLOCK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+final class IdleTrackerTest {
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+
+  private IdleTracker tracker = new IdleTracker(Duration.ofSeconds(3), false, 0);
+
+  @Test
+  void timeoutEndsAtTheConfirmationOfTheEnd() {
+    confirmEnd(2, 4);
+    assertThat(tracker.isIdle(4 * SECOND)).isFalse();
+    confirmEnd(3, 4);
+    assertThat(tracker.isIdle(4 * SECOND)).isTrue();
+  }
+
+  @Test
+  void partitionThatIsNoLongerReadStopsBeingIdle() {
+    confirmEnd(3, 3);
+    assertThat(tracker.isIdle(14 * SECOND)).isFalse();
+  }
+
+  @Test
+  void adoptsOnlyClocksThatPrecedeTheConfirmation() {
+    confirmEnd(3, 3);
+    assertThat(tracker.passBarrier(100, 4 * SECOND)).isEqualTo(100);
+    assertThat(tracker.passBarrier(400, 5 * SECOND)).isEqualTo(NO_CLOCK);
+    assertThat(tracker.passBarrier(500, 6 * SECOND)).isEqualTo(NO_CLOCK);
+    confirmEnd(5, 7);
+    assertThat(tracker.passBarrier(600, 7 * SECOND)).isEqualTo(500);
+  }
+
+  @Test
+  void neverPassesAPartitionThatHasReturned() {
+    confirmEnd(3, 3);
+    tracker.passBarrier(100, 4 * SECOND);
+    tracker.passBarrier(400, 5 * SECOND);
+    confirmEnd(4, 6);
+    assertThat(tracker.passBarrier(200, 6 * SECOND)).isEqualTo(200);
+  }
+
+  @Test
+  void restoredPartitionRemainsIdleUntilItsNextRecord() {
+    tracker = new IdleTracker(Duration.ofSeconds(3), true, 0);
+    assertThat(tracker.isIdle(0)).isFalse();
+    confirmEnd(1, 1);
+    assertThat(tracker.isIdle(SECOND)).isTrue();
+    tracker.recordRead(1, Optional.of(Duration.ZERO), 2 * SECOND);
+    assertThat(tracker.passBarrier(100, 2 * SECOND)).isEqualTo(NO_CLOCK);
+  }
+
+  private void confirmEnd(long confirmationSeconds, long nowSeconds) {
+    Duration age = Duration.ofSeconds(nowSeconds - confirmationSeconds);
+    tracker.recordRead(0, Optional.of(age), nowSeconds * SECOND);
+  }
+}
