@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,9 @@ public final class GarbageFinder {
   private @Nullable SavedChanges applied;
   private volatile boolean isIndependent;
 
-  public GarbageFinder(ObjectStore objects) {
+  public GarbageFinder(ObjectStore objects, Executor readAheadExecutor) {
     this.objects = objects;
-    savepoints = new SavepointReferences(objects);
+    savepoints = new SavepointReferences(objects, readAheadExecutor);
   }
 
   /**

@@ -12,10 +12,11 @@ import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Table;
-import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * Compares what a job's objects should be with a listing of them. It lists each prefix at most
@@ -31,19 +33,30 @@ import java.util.concurrent.Executor;
  */
 public final class ObjectAudit {
   private static final long MAX_READ_AHEAD_BYTES = 8 << 20;
-  private static final long MAX_TABLE_READ_AHEAD_BYTES = 32 << 20;
+
+  /** A listing has one concurrent range for this many expected objects, up to a limit. */
+  private static final int MIN_RANGE_NAME_COUNT = 4000;
+
+  private static final int MAX_RANGE_COUNT = 16;
 
   private final ObjectStore objects;
-  private final Map<String, Map<String, Long>> sizesByPrefix = new HashMap<>();
+  private final Set<String> expectedNames = new HashSet<>();
+  private final Map<String, Map<String, ObjectInfo>> listingsByPrefix = new HashMap<>();
 
   /** {@code objects} is the store below the job's prefix. */
   public ObjectAudit(ObjectStore objects) {
+    this(objects, List.of());
+  }
+
+  /** {@code expectedNames} serve only to divide a long listing into ranges. */
+  public ObjectAudit(ObjectStore objects, Collection<String> expectedNames) {
     this.objects = objects;
+    this.expectedNames.addAll(expectedNames);
   }
 
   /** Returns the names of the job's own objects. */
   public Collection<String> listNames() throws IOException {
-    return listSizes(ObjectNames.DATA_PREFIX).keySet();
+    return listPrefix(ObjectNames.DATA_PREFIX).keySet();
   }
 
   /**
@@ -53,105 +66,70 @@ public final class ObjectAudit {
   public SortedMap<String, IOException> findLosses(
       List<StateHandle> handles, List<StagedPart> output, Executor readAheadExecutor)
       throws IOException {
-    return findLosses(handles, output, new TreeMap<>(), readAheadExecutor);
-  }
-
-  /**
-   * Is like {@link #findLosses(List, List, Executor)}, and also checks every checksum of each table
-   * that is not in the thread-safe set {@code verifiedTables}. It adds the intact ones to that set.
-   */
-  public SortedMap<String, IOException> findLossesAndDamage(
-      List<StateHandle> handles,
-      List<StagedPart> output,
-      Set<String> verifiedTables,
-      ReadBudget.Account account,
-      Executor readAheadExecutor)
-      throws IOException {
-    Map<String, Table> tablesByName = new TreeMap<>();
-    SortedMap<String, IOException> losses =
-        findLosses(handles, output, tablesByName, readAheadExecutor);
-    List<Table> tables =
-        tablesByName.values().stream()
-            .filter(table -> !verifiedTables.contains(table.getName()))
-            .filter(table -> !losses.containsKey(table.getObjectName()))
-            .toList();
-    TableReader reader = TableReader.createUncachedReader(objects);
-    ReadAhead<Optional<IOException>> damages =
-        new ReadAhead<>(
-            tables.stream().map(table -> createTableRead(reader, table, account)).toList(),
-            MAX_TABLE_READ_AHEAD_BYTES,
-            readAheadExecutor);
-    for (Table table : tables) {
-      damages
-          .takeResult()
-          .ifPresentOrElse(
-              damage -> losses.put(table.getObjectName(), damage),
-              () -> verifiedTables.add(table.getName()));
-    }
-    return losses;
-  }
-
-  private static ReadAhead.SizedRead<Optional<IOException>> createTableRead(
-      TableReader reader, Table table, ReadBudget.Account account) {
-    long byteCount = Math.min(table.getByteCount(), TableReader.MAX_VERIFIED_RANGE_BYTES);
-    ReadAhead.Read<Optional<IOException>> read =
-        () -> findDamage(reader, table).isEmpty() ? Optional.empty() : findDamage(reader, table);
-    return new ReadAhead.SizedRead<>(byteCount, () -> account.runRead(byteCount, read));
-  }
-
-  /** A store gives false answers during faults, so only the result of a second call is a loss. */
-  private static Optional<IOException> findDamage(TableReader reader, Table table)
-      throws IOException {
-    try {
-      reader.verifyRemoteTable(table);
-      return Optional.empty();
-    } catch (ObjectNotFoundException | CorruptObjectException loss) {
-      return Optional.of(loss);
-    }
-  }
-
-  /** Adds the tables of each intact root to {@code tablesByName}. */
-  private SortedMap<String, IOException> findLosses(
-      List<StateHandle> handles,
-      List<StagedPart> output,
-      Map<String, Table> tablesByName,
-      Executor readAheadExecutor)
-      throws IOException {
     SortedMap<String, IOException> losses = new TreeMap<>();
     Map<String, Long> minSizes = new TreeMap<>();
     List<StateHandle> storedHandles =
         handles.stream().filter(handle -> handle.rootObject() != null).toList();
-    ReadAhead<SnapshotRoot> roots =
-        new ReadAhead<>(
-            storedHandles.stream().map(this::createRootRead).toList(),
-            MAX_READ_AHEAD_BYTES,
-            readAheadExecutor);
+    ReadAhead<SnapshotRoot> roots = readRoots(objects, storedHandles, readAheadExecutor);
     for (StateHandle handle : storedHandles) {
       try {
-        SnapshotRoot root = roots.takeResult();
-        addMinSizes(root, minSizes);
-        RunSet.listTables(root.runs()).forEach(table -> tablesByName.put(table.getName(), table));
+        addMinSizes(roots.takeResult(), minSizes);
       } catch (ObjectNotFoundException | CorruptObjectException loss) {
         losses.put(Objects.requireNonNull(handle.rootObject()), loss);
       }
     }
-    for (StagedPart part : output)
-      minSizes.merge(part.object(), (long) part.offset() + part.length(), Math::max);
+    addMinSizes(output, minSizes);
+    expectedNames.addAll(minSizes.keySet());
     losses.putAll(findLosses(minSizes));
     return losses;
   }
 
-  private ReadAhead.SizedRead<SnapshotRoot> createRootRead(StateHandle handle) {
-    return new ReadAhead.SizedRead<>(
-        Math.max(1, handle.rootLength()), () -> SnapshotRoot.loadRoot(objects, handle));
+  /** Each of {@code handles} must have a root. */
+  static ReadAhead<SnapshotRoot> readRoots(
+      ObjectStore objects, List<StateHandle> handles, Executor readAheadExecutor) {
+    return new ReadAhead<>(
+        handles.stream()
+            .map(
+                handle ->
+                    new ReadAhead.SizedRead<>(
+                        Math.max(1, handle.rootLength()),
+                        () -> SnapshotRoot.loadRoot(objects, handle)))
+            .toList(),
+        MAX_READ_AHEAD_BYTES,
+        readAheadExecutor);
   }
 
   /** Adds the size that each object needs to hold the tables of {@code root}. */
   static void addMinSizes(SnapshotRoot root, Map<String, Long> minSizes) {
-    for (Table table : RunSet.listTables(root.runs())) {
-      long endOffset = (long) table.getLocation().offset() + table.getByteCount();
-      minSizes.merge(table.getObjectName(), endOffset, Math::max);
-    }
+    RunSet.listTables(root.runs()).forEach(table -> addMinSize(table, minSizes));
+  }
+
+  static void addMinSize(Table table, Map<String, Long> minSizes) {
+    long endOffset = (long) table.getLocation().offset() + table.getByteCount();
+    minSizes.merge(table.getObjectName(), endOffset, Math::max);
+  }
+
+  /** Returns the cause for each object of {@code output} that is missing or too short. */
+  public SortedMap<String, IOException> findOutputLosses(
+      List<StagedPart> output, Executor readAheadExecutor) throws IOException {
+    Map<String, Long> minSizes = new TreeMap<>();
+    addMinSizes(output, minSizes);
+    ReadAhead<Optional<IOException>> reads =
+        new ReadAhead<>(
+            minSizes.entrySet().stream()
+                .map(entry -> new ReadAhead.SizedRead<>(1, () -> readLastByte(entry)))
+                .toList(),
+            MAX_READ_AHEAD_BYTES,
+            readAheadExecutor);
+    SortedMap<String, IOException> losses = new TreeMap<>();
+    for (String name : minSizes.keySet())
+      reads.takeResult().ifPresent(loss -> losses.put(name, loss));
+    return losses;
+  }
+
+  private static void addMinSizes(List<StagedPart> output, Map<String, Long> minSizes) {
+    for (StagedPart part : output)
+      minSizes.merge(part.object(), (long) part.offset() + part.length(), Math::max);
   }
 
   /** A listing may be incomplete during a fault, so a read confirms each loss. */
@@ -159,28 +137,49 @@ public final class ObjectAudit {
     SortedMap<String, IOException> losses = new TreeMap<>();
     for (Map.Entry<String, Long> entry : minSizes.entrySet()) {
       if (getListedSize(entry.getKey()) >= entry.getValue()) continue;
-      try {
-        var _ = objects.getRange(entry.getKey(), entry.getValue() - 1, 1);
-      } catch (ObjectNotFoundException | CorruptObjectException loss) {
-        losses.put(entry.getKey(), loss);
-      }
+      readLastByte(entry).ifPresent(loss -> losses.put(entry.getKey(), loss));
     }
     return losses;
   }
 
-  /** Returns -1 if the listing lacks {@code name}, which may be an object of another job. */
-  long getListedSize(String name) throws IOException {
-    return listSizes(name.substring(0, name.lastIndexOf('/') + 1)).getOrDefault(name, -1L);
+  /** Returns the failure if the object is missing or too short, also in a second read. */
+  private Optional<IOException> readLastByte(Map.Entry<String, Long> minSize) throws IOException {
+    try {
+      var _ =
+          TableCheck.readTwice(() -> objects.getRange(minSize.getKey(), minSize.getValue() - 1, 1));
+      return Optional.empty();
+    } catch (ObjectNotFoundException | CorruptObjectException loss) {
+      return Optional.of(loss);
+    }
   }
 
-  private Map<String, Long> listSizes(String prefix) throws IOException {
-    Map<String, Long> sizes = sizesByPrefix.get(prefix);
-    if (sizes != null) return sizes;
-    sizes = new TreeMap<>();
-    for (ObjectInfo object : objects.listObjects(prefix))
-      sizes.put(object.name(), object.byteCount());
-    sizesByPrefix.put(prefix, sizes);
-    return sizes;
+  /** Returns -1 if the listing lacks {@code name}. */
+  long getListedSize(String name) throws IOException {
+    return findListedObject(name).map(ObjectInfo::byteCount).orElse(-1L);
+  }
+
+  /** {@code name} may be an object of another job. */
+  public Optional<ObjectInfo> findListedObject(String name) throws IOException {
+    return Optional.ofNullable(listPrefix(name.substring(0, name.lastIndexOf('/') + 1)).get(name));
+  }
+
+  private Map<String, ObjectInfo> listPrefix(String prefix) throws IOException {
+    Map<String, ObjectInfo> listing = listingsByPrefix.get(prefix);
+    if (listing != null) return listing;
+    listing = new LinkedHashMap<>();
+    for (ObjectInfo object : objects.listObjects(prefix, selectSplitNames(prefix)))
+      listing.put(object.name(), object);
+    listingsByPrefix.put(prefix, listing);
+    return listing;
+  }
+
+  private List<String> selectSplitNames(String prefix) {
+    List<String> names =
+        expectedNames.stream().filter(name -> name.startsWith(prefix)).sorted().toList();
+    int rangeCount = Math.min(MAX_RANGE_COUNT, names.size() / MIN_RANGE_NAME_COUNT);
+    return IntStream.range(1, rangeCount)
+        .mapToObj(index -> names.get(names.size() / rangeCount * index))
+        .toList();
   }
 
   /**

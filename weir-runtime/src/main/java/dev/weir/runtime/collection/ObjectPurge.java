@@ -25,7 +25,8 @@ public final class ObjectPurge {
     CheckpointLog log = deleted.getRetainedCheckpoints();
     List<CheckpointRef> retained = new ArrayList<>(log.savepoints());
     retained.addAll(new ShareMarkers(platform, deleted.id()).listUnrecordedShares(log, null));
-    SavepointReferences references = new SavepointReferences(objects);
+    SavepointReferences references =
+        new SavepointReferences(objects, platform.scheduler().getReadAheadExecutor());
     references.updateSavepoints(retained, null, new HashSet<>());
     // An unreadable savepoint may reference any object.
     if (references.getUnreadLimit() >= 0) return false;

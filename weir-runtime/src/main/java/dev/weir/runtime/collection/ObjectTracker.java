@@ -142,6 +142,12 @@ public final class ObjectTracker implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    countRequests("list", 1);
+    return store.listObjects(prefix, splitNames);
+  }
+
+  @Override
   public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     List<String> names = store.copyObjects(copies);
     recordWrites(names);

@@ -122,6 +122,11 @@ public final class ReadMonitor implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    return store.listObjects(prefix, splitNames);
+  }
+
+  @Override
   public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     return store.copyObjects(copies);
   }

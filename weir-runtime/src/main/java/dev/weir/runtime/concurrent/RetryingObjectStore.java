@@ -97,6 +97,11 @@ public record RetryingObjectStore(ObjectStore store, Scheduler scheduler) implem
   }
 
   @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    return callThroughOutage(scheduler, () -> store.listObjects(prefix, splitNames));
+  }
+
+  @Override
   public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     List<String> names = new ArrayList<>();
     for (List<ObjectCopy> batch :

@@ -108,6 +108,11 @@ public final class WriteMonitor implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    return store.listObjects(prefix, splitNames);
+  }
+
+  @Override
   public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     return store.copyObjects(copies);
   }

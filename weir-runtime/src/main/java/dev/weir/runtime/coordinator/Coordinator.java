@@ -1,7 +1,6 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
@@ -51,7 +50,6 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   private final CoordinatorSettings settings;
   private final EventLoop loop;
   private final LeaderElection election;
-  private final ReadBudget readBudget;
   private final LeaderConnection standbyConnection;
   private final StaleWriteCounter staleWrites = new StaleWriteCounter();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -73,7 +71,6 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   public Coordinator(Platform platform, CoordinatorSettings settings) {
     this.platform = platform;
     this.settings = settings;
-    readBudget = new ReadBudget(platform.scheduler());
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getControlExecutor());
     standbyConnection = new LeaderConnection(platform, loop, new StandbyListener());
     election =
@@ -167,9 +164,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
     if (!election.isSelf(record) || record.term() <= lastLedTerm) return;
     LOG.info("Coordinator {} is the leader of term {}", settings.name(), record.term());
     lastLedTerm = record.term();
-    leader =
-        new Leader(
-            platform, settings, record.term(), loop, staleWrites, readBudget, this::handleFenced);
+    leader = new Leader(platform, settings, record.term(), loop, staleWrites, this::handleFenced);
     leader.recordConfirmation();
     leader.start(
         Timeouts.TICK.multipliedBy(standbyConnection.getUnreachableTickCount()),

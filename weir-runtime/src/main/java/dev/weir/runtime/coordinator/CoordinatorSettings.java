@@ -1,11 +1,19 @@
 package dev.weir.runtime.coordinator;
 
 /**
- * The identity of a coordinator.
+ * The settings of a coordinator.
  *
  * @param name unique in the cluster; a restarted leader with the same name takes over at once
  * @param httpAddress where clients reach it, or empty
  * @param resumesJobs whether active jobs continue by themselves, or only when they are submitted
  *     again
+ * @param maxRereadBytes the size up to which each savepoint reads a job's whole state
  */
-public record CoordinatorSettings(String name, long pid, String httpAddress, boolean resumesJobs) {}
+public record CoordinatorSettings(
+    String name, long pid, String httpAddress, boolean resumesJobs, long maxRereadBytes) {
+  public static final long DEFAULT_MAX_REREAD_BYTES = 256 << 20;
+
+  public CoordinatorSettings(String name, long pid, String httpAddress, boolean resumesJobs) {
+    this(name, pid, httpAddress, resumesJobs, DEFAULT_MAX_REREAD_BYTES);
+  }
+}

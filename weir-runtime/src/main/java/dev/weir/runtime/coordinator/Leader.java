@@ -2,13 +2,13 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.JarStore;
-import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobHistory;
 import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
+import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.election.LeaderStoreCheck;
 import dev.weir.runtime.coordinator.job.HeapReservations;
@@ -78,7 +78,6 @@ final class Leader {
       long term,
       EventLoop loop,
       StaleWriteCounter staleWrites,
-      ReadBudget readBudget,
       Runnable fenceHandler) {
     WorkerRegistry workers =
         new WorkerRegistry(
@@ -91,7 +90,7 @@ final class Leader {
             loop.createScope(),
             workers,
             staleWrites,
-            readBudget,
+            new StoreRequests(workers, term),
             fenceHandler);
     lastActiveNanos = context.getNanos();
     jobs = new JobRegistry(context, this::createController);
@@ -103,6 +102,7 @@ final class Leader {
   }
 
   private void handleWorkerLoss(WorkerSession worker, String cause) {
+    context.storeRequests().handleWorkerLoss(worker);
     jobs.listJobs().forEach(job -> job.handleWorkerLoss(worker, cause));
   }
 
@@ -178,6 +178,7 @@ final class Leader {
               detectPause();
               context.workers().handleTick();
               jobs.listJobs().forEach(JobController::handleTick);
+              context.storeRequests().handleTick();
               storeCheck.handleTick();
               processHistory.handleTick();
               commands.handleTick();
@@ -320,6 +321,8 @@ final class Leader {
         jobs.findClaimedJob(passed.jobName())
             .ifPresent(job -> job.getSupervisor().recordPass(worker, passed));
       }
+      case Report.StoreReport answer when worker != null ->
+          context.storeRequests().handleReport(worker, answer);
       case Report.AttemptReport attemptReport when worker != null ->
           handleAttemptReport(worker, attemptReport);
       default -> handleClose(connection, "it broke the protocol");

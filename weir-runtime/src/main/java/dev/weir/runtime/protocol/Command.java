@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.collection.TableCheck;
 import dev.weir.runtime.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,13 @@ public sealed interface Command {
 
   /** Ends an attempt. */
   record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}
+
+  /** Repeatable work on the snapshot store, which a {@link Report.StoreReport} answers. */
+  sealed interface StoreCommand extends Command {
+    String requestId();
+  }
+
+  record CheckTables(String requestId, String jobId, TableCheck check) implements StoreCommand {}
 
   /** A command that only the attempt with exactly this epoch obeys. */
   sealed interface AttemptCommand extends Command {

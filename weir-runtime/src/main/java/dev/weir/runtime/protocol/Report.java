@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.collection.ObjectChanges;
+import dev.weir.runtime.collection.TableCheck;
 import dev.weir.runtime.control.ClusterStatus;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,16 @@ public sealed interface Report {
 
   /** A {@link Command.ProbeStore} has passed. */
   record StoreProbePassed(long roundNumber) implements Report {}
+
+  /** Answers a {@link Command.StoreCommand}. */
+  sealed interface StoreReport extends Report {
+    String requestId();
+  }
+
+  record TablesChecked(String requestId, TableCheck.Result result) implements StoreReport {}
+
+  record StoreRequestFailed(String requestId, String message, boolean isOutage)
+      implements StoreReport {}
 
   /** A report that counts only while its epoch is the job's current one. */
   sealed interface AttemptReport extends Report {

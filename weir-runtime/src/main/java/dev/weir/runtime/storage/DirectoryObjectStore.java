@@ -132,7 +132,9 @@ public final class DirectoryObjectStore implements ObjectStore {
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             String name = root.relativize(file).toString();
             if (name.startsWith(prefix) && ObjectChecks.isValidName(name)) {
-              objects.add(new ObjectInfo(name, attributes.size()));
+              objects.add(
+                  new ObjectInfo(
+                      name, attributes.size(), attributes.lastModifiedTime().toMillis()));
             }
             return FileVisitResult.CONTINUE;
           }

@@ -1,5 +1,6 @@
 package dev.weir.runtime.storage;
 
+import dev.weir.runtime.concurrent.ParallelCalls;
 import dev.weir.runtime.protocol.StoreProbe;
 import dev.weir.runtime.storage.S3Xml.DeletionError;
 import dev.weir.runtime.storage.S3Xml.ListPage;
@@ -8,6 +9,7 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -55,7 +58,7 @@ final class S3ObjectStore implements ObjectStore {
     S3ObjectStore store =
         new S3ObjectStore(S3Clients.createClients(environment, bucket), bucket, keyPrefix);
     try {
-      store.listPage("", null, 1);
+      store.listPage("", S3Request.createList(keyPrefix, null, 1));
       return store;
     } catch (IOException e) {
       store.close();
@@ -138,19 +141,50 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public List<ObjectInfo> listObjects(String prefix) throws IOException {
+    return listRange(ObjectChecks.checkPrefix(prefix), null, null);
+  }
+
+  /** The pages of one range are sequential, and a page of 1,000 keys takes about 0.1 s. */
+  @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    if (splitNames.isEmpty()) return listObjects(prefix);
     ObjectChecks.checkPrefix(prefix);
+    List<Callable<List<ObjectInfo>>> listings = new ArrayList<>();
+    for (int index = 0; index <= splitNames.size(); index++) {
+      String previousName = index == 0 ? null : splitNames.get(index - 1);
+      String lastName = index == splitNames.size() ? null : splitNames.get(index);
+      listings.add(() -> listRange(prefix, previousName, lastName));
+    }
+    try {
+      return ParallelCalls.runCalls(listings.size(), listings).stream()
+          .flatMap(List::stream)
+          .toList();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while listing " + prefix);
+    }
+  }
+
+  /** Returns the objects after {@code previousName} up to {@code lastName}; null is no bound. */
+  private List<ObjectInfo> listRange(
+      String prefix, @Nullable String previousName, @Nullable String lastName) throws IOException {
     List<ObjectInfo> objects = new ArrayList<>();
     String continuationToken = null;
+    boolean isPastEnd = false;
     do { // A page may be short or empty and still have a successor.
-      ListPage page = listPage(prefix, continuationToken, MAX_KEYS_PER_REQUEST);
+      S3Request request =
+          S3Request.createList(keyPrefix + prefix, continuationToken, MAX_KEYS_PER_REQUEST);
+      if (previousName != null && continuationToken == null)
+        request = request.withStartAfter(keyPrefix + previousName);
+      ListPage page = listPage(prefix, request);
       for (ObjectInfo object : page.objects()) {
         String name = object.name().substring(keyPrefix.length());
-        if (ObjectChecks.isValidName(name)) { // Consoles create keys that end in '/'.
-          objects.add(new ObjectInfo(name, object.byteCount()));
-        }
+        if (lastName != null && name.compareTo(lastName) > 0) isPastEnd = true;
+        // Consoles create keys that end in '/'.
+        else if (ObjectChecks.isValidName(name)) objects.add(object.withName(name));
       }
       continuationToken = page.continuationToken();
-    } while (continuationToken != null);
+    } while (continuationToken != null && !isPastEnd);
     objects.sort(Comparator.comparing(ObjectInfo::name));
     return objects;
   }
@@ -231,9 +265,7 @@ final class S3ObjectStore implements ObjectStore {
     return S3Attempt.NO_SUCH_KEY.equals(failure.awsErrorDetails().errorCode());
   }
 
-  private ListPage listPage(String prefix, @Nullable String continuationToken, int maxKeys)
-      throws IOException {
-    S3Request request = S3Request.createList(keyPrefix + prefix, continuationToken, maxKeys);
+  private ListPage listPage(String prefix, S3Request request) throws IOException {
     return requester.sendRequest(
         describeRequest("list", prefix),
         attempt -> S3Xml.readListPage(attempt.requestDocument(request)));

@@ -71,6 +71,13 @@ record S3Request(
     return new S3Request(SdkHttpMethod.GET, "", query, Map.of(), NO_BODY, maxKeys * BYTES_PER_KEY);
   }
 
+  /** Makes a list request begin after {@code startKey}. */
+  S3Request withStartAfter(String startKey) {
+    Map<String, String> extendedQuery = new HashMap<>(query);
+    extendedQuery.put("start-after", startKey);
+    return new S3Request(method, key, extendedQuery, headers, body, expectedBytes);
+  }
+
   static S3Request createDelete(List<String> keys) {
     byte[] body = S3Xml.encodeDeletion(keys);
     return new S3Request(

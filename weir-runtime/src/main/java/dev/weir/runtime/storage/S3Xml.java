@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.state.storage.ObjectInfo;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +56,18 @@ final class S3Xml {
         throw new IOException(
             "The list page has an entry with Key=%s Size=%s".formatted(key, size));
       }
-      objects.add(new ObjectInfo(key, Long.parseLong(size)));
+      objects.add(new ObjectInfo(key, Long.parseLong(size), parseModifiedMillis(entry)));
     }
     return new ListPage(objects, isTruncated ? token : null);
+  }
+
+  private static long parseModifiedMillis(XmlElement entry) {
+    String text = findText(entry, "LastModified");
+    try {
+      return text == null ? ObjectInfo.UNKNOWN_TIME : Instant.parse(text).toEpochMilli();
+    } catch (DateTimeParseException _) {
+      return ObjectInfo.UNKNOWN_TIME;
+    }
   }
 
   static byte[] encodeDeletion(List<String> keys) {

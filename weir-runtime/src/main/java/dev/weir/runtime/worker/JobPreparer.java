@@ -14,6 +14,7 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.collection.VerificationMarks;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -36,6 +37,7 @@ import dev.weir.runtime.restore.StreamUpgrade;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.CorruptObjectException;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
@@ -88,6 +90,7 @@ final class JobPreparer {
   private final @Nullable CheckpointManifest saved;
 
   private final StartPositions startPositions;
+  private final List<ObjectInfo> originObjects = new ArrayList<>();
 
   private final JobCatalog.LoadedJob job;
 
@@ -222,6 +225,9 @@ final class JobPreparer {
         objects.uploadObject(
             new UploadNames(createName(checkpoint, "manifest")),
             CheckpointManifest.FORMAT.encodeDocument(manifest));
+    if (origin != null)
+      new VerificationMarks(objects, platform.scheduler())
+          .inheritMark(origin, originObjects, manifest, name);
     return manifest.createRef(
         name,
         savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
@@ -439,7 +445,8 @@ final class JobPreparer {
             platform.objects(),
             JobRecord.getPrefix(origin.jobId()),
             JobRecord.getPrefix(command.job().id()),
-            createName(origin.getCheckpoint(), "copy") + "-");
+            createName(origin.getCheckpoint(), "copy") + "-",
+            originObjects::addAll);
     List<StateHandle> handles =
         operators.stream().flatMap(operator -> operator.handles().stream()).toList();
     Map<StateHandle, StateHandle> copies =

@@ -285,6 +285,7 @@ public final class Worker implements AutoCloseable {
         case Command.ProbeStore probe -> prober.probeStore(probe);
         case Command.VerifyObjects verify ->
             context.stateBackend().reportSuspectObjects(verify.names());
+        case Command.StoreCommand request -> new StoreCommands(context).startCommand(request);
         case Command.ProbeMachine probe -> prober.probeMachine(probe);
         case Command.UpdatePeers update -> preloader.updatePeers(update);
         case Command.LoadJob load -> preloader.loadJob(load);

@@ -25,7 +25,7 @@ class GarbageFinderTest {
 
   GarbageFinderTest(@TempDir Path directory) throws IOException {
     objects = new DirectoryObjectStore(directory).withPrefix("jobs/job/");
-    finder = new GarbageFinder(objects);
+    finder = new GarbageFinder(objects, Runnable::run);
   }
 
   @Test

@@ -35,7 +35,7 @@ class SavepointReferencesTest {
     CheckpointRef savepoint = manifest.createRef("data/000000000005-e1-manifest", 0);
     objects.putObject(
         savepoint.manifestObject(), CheckpointManifest.FORMAT.encodeDocument(manifest));
-    SavepointReferences references = new SavepointReferences(objects);
+    SavepointReferences references = new SavepointReferences(objects, Runnable::run);
     Set<String> releasedNames = new HashSet<>();
     references.updateSavepoints(List.of(savepoint), null, releasedNames);
     assertThat(references.getNames()).contains(savepoint.manifestObject());

@@ -2,6 +2,7 @@ package dev.weir.runtime.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectCopy;
@@ -11,6 +12,7 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -68,12 +70,26 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void listsEachObjectOnceWithItsTimeWhateverTheSplitNames() throws IOException {
+    List<String> names = List.of("job/a", "job/b", "job/b-1", "job/c", "job/e");
+    for (String name : names) store.putObject(name, new byte[1]);
+
+    assertThat(store.withPrefix("job/").listObjects("", List.of("b", "b-0", "d", "e")))
+        .allMatch(object -> object.modifiedMillis() > 0)
+        .noneMatch(object -> object.modifiedMillis() == ObjectInfo.UNKNOWN_TIME)
+        .isSortedAccordingTo(Comparator.comparingLong(ObjectInfo::modifiedMillis))
+        .extracting(object -> "job/" + object.name())
+        .isEqualTo(names);
+  }
+
+  @Test
   void listsOnlyBelowPrefixAndKeepsUnusualNames() throws IOException {
     for (String name : List.of("job/b/deep", "job/a b+c%2F&=?#<>", "job2/x")) {
       store.putObject(name, new byte[2]);
     }
     assertThat(store.listObjects("job/"))
-        .containsExactly(new ObjectInfo("job/a b+c%2F&=?#<>", 2), new ObjectInfo("job/b/deep", 2));
+        .extracting(ObjectInfo::name, ObjectInfo::byteCount)
+        .containsExactly(tuple("job/a b+c%2F&=?#<>", 2L), tuple("job/b/deep", 2L));
     assertThat(store.listObjects("")).hasSize(3);
     assertThat(store.listObjects("missing/")).isEmpty();
     store.deleteObjects(List.of("job/a b+c%2F&=?#<>", "job/missing"));

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Gives the snapshots of one job to another. The roots are written anew. Their tables are shared,
@@ -31,9 +32,19 @@ import java.util.TreeSet;
  * @param sourcePrefix the prefix of the job that has the snapshots
  * @param targetPrefix the prefix of the job that gets them
  * @param namePrefix starts each new name; from {@link ObjectNames#createName}, and never reused
+ * @param listingObserver gets each listing of the source objects, with their full names
  */
 public record SnapshotCopier(
-    ObjectStore store, String sourcePrefix, String targetPrefix, String namePrefix) {
+    ObjectStore store,
+    String sourcePrefix,
+    String targetPrefix,
+    String namePrefix,
+    Consumer<List<ObjectInfo>> listingObserver) {
+  public SnapshotCopier(
+      ObjectStore store, String sourcePrefix, String targetPrefix, String namePrefix) {
+    this(store, sourcePrefix, targetPrefix, namePrefix, _ -> {});
+  }
+
   private interface TableTransfer {
     /** Returns the name by which the target job references each of {@code sources}. */
     List<String> transferObjects(List<ObjectInfo> sources) throws IOException;
@@ -93,7 +104,9 @@ public record SnapshotCopier(
       String name = ObjectNames.resolveName(sourcePrefix, sourceName);
       String prefix = name.substring(0, name.lastIndexOf('/') + 1);
       if (listedPrefixes.add(prefix)) {
-        store.listObjects(prefix).forEach(object -> objectsByName.put(object.name(), object));
+        List<ObjectInfo> listing = store.listObjects(prefix);
+        listingObserver.accept(listing);
+        listing.forEach(object -> objectsByName.put(object.name(), object));
       }
       ObjectInfo object = objectsByName.get(name);
       if (object == null) throw new ObjectNotFoundException(name);

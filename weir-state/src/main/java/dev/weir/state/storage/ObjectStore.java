@@ -50,6 +50,14 @@ public interface ObjectStore extends AutoCloseable {
   /** Returns all objects below {@code prefix}, which ends in '/', sorted by name. */
   List<ObjectInfo> listObjects(String prefix) throws IOException;
 
+  /**
+   * Returns the same objects. A store may list the ranges between {@code splitNames}, which are
+   * sorted and start with {@code prefix}, concurrently.
+   */
+  default List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    return listObjects(prefix);
+  }
+
   /** Makes each copy atomically and durably, and returns the confirmed names in the same order. */
   default List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
     List<String> names = new ArrayList<>();

@@ -32,12 +32,17 @@ record PrefixedObjectStore(ObjectStore store, String prefix) implements ObjectSt
 
   @Override
   public List<ObjectInfo> listObjects(String listPrefix) throws IOException {
+    return listObjects(listPrefix, List.of());
+  }
+
+  @Override
+  public List<ObjectInfo> listObjects(String listPrefix, List<String> splitNames)
+      throws IOException {
     String fullPrefix = ObjectNames.resolveName(prefix, listPrefix);
-    return store.listObjects(fullPrefix).stream()
-        .map(
-            object ->
-                new ObjectInfo(
-                    listPrefix + object.name().substring(fullPrefix.length()), object.byteCount()))
+    List<String> fullNames =
+        splitNames.stream().map(name -> ObjectNames.resolveName(prefix, name)).toList();
+    return store.listObjects(fullPrefix, fullNames).stream()
+        .map(object -> object.withName(listPrefix + object.name().substring(fullPrefix.length())))
         .toList();
   }
 

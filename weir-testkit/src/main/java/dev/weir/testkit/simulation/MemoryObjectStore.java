@@ -7,6 +7,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The content of the simulated snapshot store. Calls take no time and never fail at random. */
@@ -23,6 +25,13 @@ public final class MemoryObjectStore implements ObjectStore {
   private final Set<String> requestedDeletions = new HashSet<>();
   private Consumer<String> deletionObserver = _ -> {};
   private final Map<String, Integer> requestCounts = new TreeMap<>();
+
+  /** The number of each object's last write, which serves as the store's clock. */
+  private final Map<String, Long> writeNumbers = new HashMap<>();
+
+  private long writeCount;
+  private Consumer<String> writeObserver = _ -> {};
+  private BiConsumer<String, Long> rangeReadObserver = (_, _) -> {};
   private long rangeReadCount;
   private boolean refusesDeletions;
   private boolean returnsEmptyListings;
@@ -30,6 +39,16 @@ public final class MemoryObjectStore implements ObjectStore {
   /** Adds one who is told the name of each object that a deletion removes. */
   public void addDeletionObserver(Consumer<String> observer) {
     deletionObserver = deletionObserver.andThen(observer);
+  }
+
+  /** Sets who is told the name of each object after its write. */
+  public void setWriteObserver(Consumer<String> observer) {
+    writeObserver = observer;
+  }
+
+  /** Sets who is told the name and the offset of each range read. */
+  public void setRangeReadObserver(BiConsumer<String, Long> observer) {
+    rangeReadObserver = observer;
   }
 
   /** While this is set, each deletion by a simulated process fails. Other requests succeed. */
@@ -78,9 +97,16 @@ public final class MemoryObjectStore implements ObjectStore {
 
   public void replaceContent(String name, byte[] content) {
     objects.replace(name, content.clone());
+    writeNumbers.put(name, ++writeCount);
   }
 
   public void invertRange(String name, int offset, int length) {
+    invertRangeSilently(name, offset, length);
+    writeNumbers.put(name, ++writeCount);
+  }
+
+  /** Damages an object as a faulty disk does, which leaves its modification time unchanged. */
+  public void invertRangeSilently(String name, int offset, int length) {
     byte[] content = Objects.requireNonNull(objects.get(name));
     for (int index = offset; index < offset + length; index++) content[index] ^= (byte) -1;
   }
@@ -91,6 +117,8 @@ public final class MemoryObjectStore implements ObjectStore {
     if (!writtenNames.add(name))
       throw new AssertionError("The name " + name + " was written twice");
     objects.put(name, Arrays.copyOfRange(bytes, offset, offset + length));
+    writeNumbers.put(name, ++writeCount);
+    writeObserver.accept(name);
   }
 
   @Override
@@ -101,6 +129,7 @@ public final class MemoryObjectStore implements ObjectStore {
   @Override
   public byte[] getRange(String name, long offset, int length) throws IOException {
     rangeReadCount++;
+    rangeReadObserver.accept(name, offset);
     byte[] content = findContent(name);
     if (offset + length > content.length) {
       throw new CorruptObjectException(name, "it ends before byte " + (offset + length));
@@ -118,7 +147,12 @@ public final class MemoryObjectStore implements ObjectStore {
   public List<ObjectInfo> listObjects(String prefix) {
     if (returnsEmptyListings) return List.of();
     return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
-        .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
+        .map(
+            entry ->
+                new ObjectInfo(
+                    entry.getKey(),
+                    entry.getValue().length,
+                    writeNumbers.getOrDefault(entry.getKey(), 0L)))
         .toList();
   }
 

@@ -47,6 +47,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final @Nullable Path diskDirectory;
   private @Nullable JobLoader jobLoader;
   private int processCount;
+  private long maxRereadBytes = CoordinatorSettings.DEFAULT_MAX_REREAD_BYTES;
 
   public SimulatedCluster(EventLoop loop, ClusterSettings settings) {
     this(loop, settings, new MemoryObjectStore());
@@ -107,6 +108,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public SimulatedSink addSink(SimulatedSink.Settings sinkSettings) {
     return new SimulatedSink(loop, addService("sink"), sinkSettings);
+  }
+
+  /** Sets {@link CoordinatorSettings#maxRereadBytes} for coordinators that start later. */
+  public void setMaxRereadBytes(long byteCount) {
+    maxRereadBytes = byteCount;
   }
 
   /** Adds an observer, which runs in the process that takes the step. */
@@ -306,7 +312,9 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private void startCoordinator(SimulatedNode node, SimulatedProcess process, Platform platform) {
     Coordinator coordinator =
-        new Coordinator(platform, new CoordinatorSettings(node.name, process.getPid(), "", true));
+        new Coordinator(
+            platform,
+            new CoordinatorSettings(node.name, process.getPid(), "", true, maxRereadBytes));
     coordinator.start();
     node.control = coordinator;
     node.shutdownAction = coordinator::shutDown;

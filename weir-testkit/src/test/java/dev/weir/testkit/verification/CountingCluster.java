@@ -38,9 +38,10 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
- * A cluster with one worker, whose jobs count numbers by key. No checker observes its stores, so a
- * test may damage them. The job flags {@code output} and {@code second-input} name connectors, and
- * {@code second-function} counts the second input too. {@code second-state} adds an unused state.
+ * A cluster, by default with one worker, whose jobs count numbers by key. No checker observes its
+ * stores, so a test may damage them. The job flags {@code output} and {@code second-input} name
+ * connectors, and {@code second-function} counts the second input too. {@code second-state} adds an
+ * unused state.
  */
 final class CountingCluster implements AutoCloseable {
   static final String JOB_NAME = "counts";
@@ -64,9 +65,11 @@ final class CountingCluster implements AutoCloseable {
   }
 
   CountingCluster(long memoryBudgetBytes, long diskBudgetBytes) {
-    cluster =
-        new SimulatedCluster(
-            loop, new ClusterSettings(1, 1, 1, memoryBudgetBytes, diskBudgetBytes, 256 << 10));
+    this(new ClusterSettings(1, 1, 1, memoryBudgetBytes, diskBudgetBytes, 256 << 10));
+  }
+
+  CountingCluster(ClusterSettings settings) {
+    cluster = new SimulatedCluster(loop, settings);
     clusters.add(cluster);
     source = cluster.addSource(false);
   }
@@ -202,7 +205,11 @@ final class CountingCluster implements AutoCloseable {
   }
 
   JobRecord readRecord() {
-    String key = JobRecord.getKey(JOB_NAME);
+    return readRecord(JOB_NAME);
+  }
+
+  JobRecord readRecord(String jobName) {
+    String key = JobRecord.getKey(jobName);
     try {
       return JobRecord.FORMAT.decodeDocument(
           key, cluster.getMetadata().createBackup().get(key).value());

@@ -203,13 +203,15 @@ final class SavedStateTest {
           // The first pass fails on the manifest, which leaves all tables to the last checkpoint.
           String manifest = run.readRecord().checkpoints().saved().manifestObject();
           run.cluster.getStoredObjects().invertContent(getJobPrefix() + manifest);
-          run.cluster.getService("objects").setReadDelay("coordinator0", Duration.ofMinutes(6));
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(7));
           CompletableFuture<Long> stop = startStop();
+          run.waitForStatus(
+              status -> status.message().contains("waits until the workers have verified"));
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMinutes(12));
           run.sleepFor(Duration.ofMinutes(11));
 
           assertThat(run.readRecord().epoch()).isEqualTo(epoch);
-          assertThat(run.waitForStatus(_ -> true).message())
-              .contains("waits until the leader has verified");
+          assertThat(stop).isNotDone();
           assertThat(run.loop.waitUntil(stop::isDone, Duration.ofHours(1))).isTrue();
           assertThat(stop).isCompleted();
           assertThat(run.readRecord().epoch()).isEqualTo(epoch);
@@ -224,7 +226,7 @@ final class SavedStateTest {
         objects -> {
           run.addNumbers(KEY_COUNT, 10 * KEY_COUNT, Duration.ofMinutes(2));
           run.waitForStatus(status -> status.consumedOffsetCount() > 2 * KEY_COUNT);
-          run.cluster.getService("objects").setReadDelay("coordinator0", Duration.ofSeconds(10));
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(10));
           long savepoint = run.createSavepoint();
 
           assertThat(run.readRecord().checkpoints().getPublishedNumber())
@@ -242,10 +244,10 @@ final class SavedStateTest {
           run.waitForStatus(status -> status.publishedCheckpoint() == status.latestCheckpoint());
           if (isCancelledFirst) run.cancelJob();
           var store = run.cluster.getService("objects");
-          store.setReadDelay("coordinator0", Duration.ofMinutes(1));
+          store.setReadDelay("worker0", Duration.ofMinutes(1));
           CompletableFuture<Long> stop = startStop();
           run.sleepFor(Duration.ofMillis(100));
-          store.setReadDelay("coordinator0", Duration.ZERO);
+          store.setReadDelay("worker0", Duration.ZERO);
           run.cancelJob();
           run.resumeJob();
           run.sleepFor(Duration.ofMinutes(2));

@@ -79,6 +79,7 @@ final class Scenario {
     }
     loop.getTrace().logEvent("%s", settings);
     try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
+      if (seed % 2 == 1) cluster.setMaxRereadBytes(0);
       boolean hasTables = seed % TABLE_PERIOD == TABLE_PERIOD - 1 || seed >= FIRST_TABLE_SEED;
       loop.runScenario(
           hasTables

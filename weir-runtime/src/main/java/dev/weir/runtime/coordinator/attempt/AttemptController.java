@@ -502,7 +502,7 @@ public final class AttemptController {
                       .formatted(nextCheckpoint - 1, name));
     if (isSaveCheckRunning)
       return Optional.of(
-          "Checkpoint %d waits until the leader has verified its state in the snapshot store."
+          "Checkpoint %d waits until the workers have verified its state in the snapshot store."
               .formatted(nextCheckpoint - 1));
     return pending.findMissingWorker().stream()
         .mapToObj(

@@ -6,7 +6,8 @@ import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Failure;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 
 /** The job's side of an attempt. */
 public interface AttemptListener {
@@ -23,8 +24,8 @@ public interface AttemptListener {
   /** Returns whether {@code checkpoint}, which is triggered, becomes a savepoint by its save. */
   boolean isSavepoint(long checkpoint);
 
-  /** Returns the thread-safe set of the tables that were found intact for that savepoint. */
-  Set<String> getVerifiedTables();
+  /** Gives the cause for each missing or damaged object of that savepoint's state. */
+  CompletableFuture<SortedMap<String, String>> verifySavepoint(CheckpointManifest manifest);
 
   /**
    * Returns whether no checkpoint has been saved since an operator submitted or resumed the job.

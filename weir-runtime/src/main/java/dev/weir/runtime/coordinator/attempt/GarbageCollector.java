@@ -53,7 +53,9 @@ public final class GarbageCollector {
 
   public GarbageCollector(JobContext job) {
     this.job = job;
-    finder = new GarbageFinder(job.objects());
+    finder =
+        new GarbageFinder(
+            job.objects(), job.leader().platform().scheduler().getReadAheadExecutor());
     markers = new ShareMarkers(job.leader().platform(), job.getRecord().id());
   }
 

@@ -24,6 +24,11 @@ record ReadCountingObjectStore(ObjectStore store, AtomicLong readCount) implemen
     return countRead(store.listObjects(prefix));
   }
 
+  @Override
+  public List<ObjectInfo> listObjects(String prefix, List<String> splitNames) throws IOException {
+    return countRead(store.listObjects(prefix, splitNames));
+  }
+
   private <T> T countRead(T result) {
     readCount.incrementAndGet();
     return result;

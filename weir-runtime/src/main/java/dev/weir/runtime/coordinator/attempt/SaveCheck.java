@@ -2,18 +2,19 @@ package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.collection.ObjectAudit;
-import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.Failure;
-import dev.weir.state.StateHandle;
 import dev.weir.state.storage.CorruptObjectException;
 import java.io.IOException;
-import java.util.Collections;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,8 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>A loss ends the attempt. The first snapshots of the next one upload the lost tables again, or
  * halt the job.
  *
- * @param readCount is the check's progress. It is incremented after each successful read, and while
- *     the check waits for other checks in the {@link ReadBudget}.
+ * @param readCount is the check's progress. It is incremented after each successful read of the
+ *     leader, and while the workers read, whose requests have timeouts of their own.
  */
 record SaveCheck(
     JobContext job,
@@ -39,54 +40,93 @@ record SaveCheck(
   /** Allows one attempt to store the roots again, and one to store the tables. */
   private static final int HALT_COUNT = 3;
 
+  private static final Duration PROGRESS_PERIOD = Duration.ofMinutes(1);
+
+  private interface AuditStep {
+    SortedMap<String, IOException> findLosses(ObjectAudit audit) throws IOException;
+  }
+
   /** Runs {@code continuation} if {@code next}, the successor of {@code saved}, may be saved. */
   void checkObjects(CheckpointManifest saved, CheckpointManifest next, Runnable continuation) {
-    boolean isSavepoint = listener.isSavepoint(next.checkpoint());
-    boolean isResumed = listener.isSubmissionUnsaved();
-    if (!isSavepoint && !isResumed) {
-      continuation.run();
-      return;
-    }
-    Set<String> verifiedTables = listener.getVerifiedTables();
-    ReadBudget.Account account =
-        job.leader().readBudget().createAccount(readCount::incrementAndGet);
+    Runnable savepointCheck =
+        listener.isSavepoint(next.checkpoint())
+            ? () -> checkSavepoint(next, continuation)
+            : continuation;
+    if (listener.isSubmissionUnsaved())
+      runAudit(audit -> findResumedLosses(audit, saved, next), savepointCheck);
+    else savepointCheck.run();
+  }
+
+  private void checkSavepoint(CheckpointManifest next, Runnable continuation) {
+    runAudit(
+        audit -> audit.findOutputLosses(next.output(), getReadAheadExecutor()),
+        () -> verifyState(next, continuation));
+  }
+
+  private void verifyState(CheckpointManifest next, Runnable continuation) {
+    CompletableFuture<SortedMap<String, String>> verification = listener.verifySavepoint(next);
+    countProgress(verification);
+    var _ =
+        verification.whenCompleteAsync(
+            (losses, thrown) -> {
+              if (thrown == null) handleLosses(losses, continuation);
+              else if (thrown.getCause() instanceof RequestException failure
+                  && failure.getReason() == RequestException.Reason.OUTAGE)
+                verifyState(next, continuation);
+              else {
+                Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
+                listener.handleFailure(
+                    new Failure("Cannot %s: %s".formatted(ACTION, cause.getMessage()), 0));
+              }
+            },
+            loop);
+  }
+
+  private void countProgress(CompletableFuture<?> verification) {
+    readCount.incrementAndGet();
+    if (!verification.isDone())
+      loop.scheduleEvent(PROGRESS_PERIOD, () -> countProgress(verification));
+  }
+
+  private void runAudit(AuditStep step, Runnable continuation) {
     loop.runBlocking(
         () ->
             retrier.callUntilSuccess(
                 ACTION,
-                () -> findLosses(saved, next, isResumed, isSavepoint, verifiedTables, account)),
+                () ->
+                    step.findLosses(
+                        new ObjectAudit(new ReadCountingObjectStore(job.objects(), readCount)))),
         losses -> {
-          if (losses.isEmpty()) {
-            continuation.run();
-            return;
-          }
-          job.reportSuspects(losses.keySet());
-          String cause = losses.firstEntry().getValue().getMessage();
-          listener.handleFailure(new Failure("Cannot save a checkpoint: " + cause, HALT_COUNT));
+          SortedMap<String, String> causes = new TreeMap<>();
+          losses.forEach((name, loss) -> causes.put(name, String.valueOf(loss.getMessage())));
+          handleLosses(causes, continuation);
         },
         thrown -> listener.handleFailure(Failure.classifyFailure(ACTION, thrown)));
   }
 
-  private SortedMap<String, IOException> findLosses(
-      CheckpointManifest saved,
-      CheckpointManifest next,
-      boolean isResumed,
-      boolean isSavepoint,
-      Set<String> verifiedTables,
-      ReadBudget.Account account)
-      throws IOException {
-    Executor executor = job.leader().platform().scheduler().getReadAheadExecutor();
-    ObjectAudit audit = new ObjectAudit(new ReadCountingObjectStore(job.objects(), readCount));
+  private void handleLosses(SortedMap<String, String> losses, Runnable continuation) {
+    if (losses.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    job.reportSuspects(losses.keySet());
+    String cause = losses.firstEntry().getValue();
+    listener.handleFailure(new Failure("Cannot save a checkpoint: " + cause, HALT_COUNT));
+  }
+
+  private SortedMap<String, IOException> findResumedLosses(
+      ObjectAudit audit, CheckpointManifest saved, CheckpointManifest next) throws IOException {
     SortedMap<String, IOException> savedLosses =
-        isResumed
-            ? audit.findLosses(saved.streamHandles().toList(), List.of(), executor)
-            : Collections.emptySortedMap();
+        audit.findLosses(saved.streamHandles().toList(), List.of(), getReadAheadExecutor());
     for (IOException loss : savedLosses.values()) {
       if (loss instanceof CorruptObjectException) throw loss;
     }
-    List<StateHandle> handles = next.streamHandles().toList();
-    if (isSavepoint)
-      return audit.findLossesAndDamage(handles, next.output(), verifiedTables, account, executor);
-    return savedLosses.isEmpty() ? savedLosses : audit.findLosses(handles, next.output(), executor);
+    return savedLosses.isEmpty()
+        ? savedLosses
+        : audit.findLosses(next.streamHandles().toList(), next.output(), getReadAheadExecutor());
+  }
+
+  private Executor getReadAheadExecutor() {
+    return job.leader().platform().scheduler().getReadAheadExecutor();
   }
 }

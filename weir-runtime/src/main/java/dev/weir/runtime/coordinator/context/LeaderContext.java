@@ -1,6 +1,5 @@
 package dev.weir.runtime.coordinator.context;
 
-import dev.weir.runtime.collection.ReadBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
@@ -13,7 +12,6 @@ import java.util.concurrent.TimeUnit;
  * What the parts of a leader share during one term.
  *
  * @param loop closed when the term ends
- * @param readBudget shared by all terms of the process, because a read can outlast its term
  * @param fenceHandler ends the term, after a write showed that a later one has begun
  */
 public record LeaderContext(
@@ -23,7 +21,7 @@ public record LeaderContext(
     EventLoop loop,
     WorkerRegistry workers,
     StaleWriteCounter staleWrites,
-    ReadBudget readBudget,
+    StoreRequests storeRequests,
     Runnable fenceHandler) {
   public long getNanos() {
     return platform.scheduler().getNanos();

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
@@ -252,6 +253,7 @@ public final class JobController implements AttemptListener {
     reconcileJob();
     collector.collectIfDue();
     definitions.collectIfDue();
+    if (isActive()) verifier.handleTick();
     monitor.handleTick(getAttempt().orElse(null));
     getPreparation()
         .map(Preparation::getConfiguration)
@@ -290,6 +292,8 @@ public final class JobController implements AttemptListener {
   /** Handles a report of the current attempt. */
   public void handleReport(WorkerSession worker, Report.AttemptReport report) {
     supervisor.recordReport(worker, report);
+    if (report instanceof Report.Failed failed && failed.failure().damagedObject() != null)
+      verifier.recordDamage(failed.failure().damagedObject());
     getAttempt().orElseThrow().handleReport(worker, report);
   }
 
@@ -519,8 +523,8 @@ public final class JobController implements AttemptListener {
   }
 
   @Override
-  public Set<String> getVerifiedTables() {
-    return verifier.getPreverifiedTables();
+  public CompletableFuture<SortedMap<String, String>> verifySavepoint(CheckpointManifest manifest) {
+    return verifier.verifyLastCheckpoint(manifest);
   }
 
   @Override

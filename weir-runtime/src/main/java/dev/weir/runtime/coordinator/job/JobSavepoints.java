@@ -8,12 +8,9 @@ import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
-import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 
 /**
@@ -40,12 +37,12 @@ public final class JobSavepoints {
   public CompletableFuture<Long> createSavepoint() {
     checkLimits(job.getRecord());
     return controller.isActive()
-        ? takeSavepoint(ConcurrentHashMap.newKeySet(), 1)
+        ? takeSavepoint(1)
         : keepLatestCheckpoint((record, _) -> checkLimits(record));
   }
 
   /** Keeps a new checkpoint once it is verified. After a loss, the next one has the repairs. */
-  private CompletableFuture<Long> takeSavepoint(Set<String> verifiedTables, int attemptCount) {
+  private CompletableFuture<Long> takeSavepoint(int attemptCount) {
     return controller
         .requestCheckpoint(CheckpointRequests.Kind.SAVEPOINT, "")
         .thenCompose(
@@ -55,12 +52,11 @@ public final class JobSavepoints {
                   .getVerifier()
                   .verifyCheckpoint(
                       savepoint,
-                      verifiedTables,
                       losses ->
                           !losses.isEmpty()
                                   && controller.isActive()
                                   && attemptCount < MAX_ATTEMPT_COUNT
-                              ? takeSavepoint(verifiedTables, attemptCount + 1)
+                              ? takeSavepoint(attemptCount + 1)
                               : addSavepoint(
                                   savepoint, losses, (record, _) -> checkLimits(record)));
             });
@@ -75,10 +71,7 @@ public final class JobSavepoints {
     CheckpointRef savepoint = job.getRecord().checkpoints().getSavepointCandidate();
     return controller
         .getVerifier()
-        .verifyCheckpoint(
-            savepoint,
-            ConcurrentHashMap.newKeySet(),
-            losses -> addSavepoint(savepoint, losses, transition));
+        .verifyCheckpoint(savepoint, losses -> addSavepoint(savepoint, losses, transition));
   }
 
   static void checkEndedJob(JobRecord record) {
@@ -90,9 +83,10 @@ public final class JobSavepoints {
 
   private CompletableFuture<Long> addSavepoint(
       CheckpointRef savepoint,
-      SortedMap<String, IOException> losses,
+      SortedMap<String, String> losses,
       BiFunction<JobRecord, Long, JobRecord> transition) {
-    if (!losses.isEmpty()) throw JobContext.createStoreRefusal(losses.firstEntry().getValue());
+    if (!losses.isEmpty())
+      throw createRefusal("Cannot use the snapshot store: " + losses.firstEntry().getValue());
     return job.store()
         .updateRecord(
             record ->

@@ -2,105 +2,288 @@ package dev.weir.runtime.coordinator.job;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
-import dev.weir.runtime.collection.ObjectAudit;
+import dev.weir.runtime.collection.TableSelection;
+import dev.weir.runtime.collection.VerificationMark;
+import dev.weir.runtime.collection.VerificationMarks;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.context.JobContext;
-import dev.weir.runtime.platform.Scheduler;
-import dev.weir.state.storage.ObjectStore;
-import java.io.IOException;
+import dev.weir.runtime.coordinator.context.StoreRequests;
+import dev.weir.runtime.coordinator.job.VerificationPass.Result;
+import dev.weir.state.KeyGroups;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectNames;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads the state of a saved checkpoint from the snapshot store while the job continues, and
- * reports lost objects to the workers, whose next snapshots replace them or halt the job. Runs in
- * the leader's event loop.
+ * Decides when the workers verify a job's state in the snapshot store, and keeps the {@link
+ * VerificationMark} that spares them the tables of earlier passes. It reports lost objects to the
+ * workers, whose next snapshots replace them or halt the job. Runs in the leader's event loop. See
+ * journal/savepoint-verification.md.
  */
 final class SavepointVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(SavepointVerifier.class);
+
   /** After a pass of this duration, the tables that were written meanwhile get another pass. */
   private static final long LONG_PASS_MILLIS = 1000;
 
+  /** After this time, the check during a pause lists the older objects again. */
+  private static final Duration PREVERIFICATION_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final Duration REREAD_PERIOD = Duration.ofHours(1);
+  private static final Duration POLL_PERIOD = Duration.ofMinutes(1);
+
+  /** A growth of the state that starts a periodic pass early. */
+  private static final long MAX_UNVERIFIED_BYTES_PER_WORKER = 1L << 30;
+
   private final JobContext job;
   private final GarbageCollector collector;
-  private CompletableFuture<?> latestPass = CompletableFuture.completedFuture(null);
-  private Set<String> preverifiedTables = ConcurrentHashMap.newKeySet();
+  private final VerificationMarks marks;
+  private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
+
+  private CompletableFuture<?> latestWrite = CompletableFuture.completedFuture(null);
+
+  /** The latest mark whose objects were all listed, or null until it is loaded. */
+  private @Nullable VerificationMark storedMark;
+
+  private @Nullable VerificationMark preverifiedMark;
+  private long preverifiedNanos;
+  private StoreRequests.@Nullable Group periodicRequests;
+  private long pollNanos;
 
   SavepointVerifier(JobContext job, GarbageCollector collector) {
     this.job = job;
     this.collector = collector;
+    marks = new VerificationMarks(job.createRetryingObjects(), job.leader().platform().scheduler());
+    pollNanos = job.leader().getNanos();
   }
 
-  /** Returns the thread-safe set of tables that the latest {@link #preverifyTables} has read. */
-  Set<String> getPreverifiedTables() {
-    return preverifiedTables;
+  /** Starts the periodic pass of a running job with a large state, if it is due. */
+  void handleTick() {
+    if (!latestStep.isDone() || job.leader().getMillisSince(pollNanos) < POLL_PERIOD.toMillis())
+      return;
+    pollNanos = job.leader().getNanos();
+    Optional<CheckpointManifest> saved =
+        job.manifests().findManifest(job.getRecord().checkpoints().saved()).filter(this::isLarge);
+    if (saved.isEmpty()) return;
+    VerificationMark mark = storedMark;
+    CompletableFuture<?> step;
+    if (mark == null) step = queueStep(this::loadMark);
+    else if (isRereadDue(mark, saved.get())) step = queueStep(() -> runPeriodicPass(mark));
+    else return;
+    var _ = logFailure("verify its state", step);
   }
 
-  /**
-   * Precedes a savepoint after which the job pauses, so that the check during the pause reads only
-   * the newest tables. It never fails, because that check reads each table that is left.
-   */
-  CompletableFuture<Void> preverifyTables() {
-    Set<String> verifiedTables = ConcurrentHashMap.newKeySet();
-    return repeatPass(verifiedTables, Long.MAX_VALUE)
-        .exceptionally(_ -> null)
-        .thenRun(() -> preverifiedTables = verifiedTables);
+  private boolean isRereadDue(VerificationMark mark, CheckpointManifest saved) {
+    return Math.abs(getEpochMillis() - mark.rereadEpochMillis()) >= REREAD_PERIOD.toMillis()
+        || countStateBytes(saved) - mark.stateByteCount()
+            > MAX_UNVERIFIED_BYTES_PER_WORKER * job.getRecord().workerCount();
   }
 
-  private CompletableFuture<Void> repeatPass(Set<String> verifiedTables, long previousMillis) {
-    long startNanos = job.leader().getNanos();
-    return verifyCheckpoint(
-        job.getRecord().checkpoints().getSavepointCandidate(),
-        verifiedTables,
-        _ -> {
-          long millis = job.leader().getMillisSince(startNanos);
-          return millis > LONG_PASS_MILLIS && millis < previousMillis / 4 * 3
-              ? repeatPass(verifiedTables, millis)
-              : CompletableFuture.completedFuture(null);
-        });
+  private CompletableFuture<Result> runPeriodicPass(VerificationMark mark) {
+    StoreRequests.Group requests = createRequests(/* isBackground= */ true);
+    periodicRequests = requests;
+    int rereadIndex = (int) (mark.rereadCount() % TableSelection.REREAD_PART_COUNT);
+    CheckpointRef checkpoint = job.getRecord().checkpoints().getSavepointCandidate();
+    return callRetaining(
+        checkpoint,
+        () ->
+            readManifest(checkpoint)
+                .thenCompose(
+                    manifest ->
+                        new VerificationPass(
+                                job, requests, manifest, checkpoint.manifestObject(), mark)
+                            .checkAllTables(rereadIndex))
+                .thenApply(
+                    result -> {
+                      storeMark(result.mark().countReread(getEpochMillis()));
+                      return reportLosses(result);
+                    }));
+  }
+
+  /** Has the next pass read {@code name}, which a task has found missing or damaged. */
+  void recordDamage(String name) {
+    List<VerificationMark.Exclusion> exclusions =
+        List.of(VerificationMark.Exclusion.forObjects(KeyGroups.getRange(0, 1), List.of(name)));
+    preverifiedMark = null;
+    Consumer<VerificationMark> update =
+        mark -> {
+          if (!mark.equals(VerificationMark.NONE)) storeMark(mark.addExclusions(exclusions));
+        };
+    var _ = logFailure("record a damaged object", queueStep(() -> loadMark().thenAccept(update)));
   }
 
   /**
    * Passes the cause for each lost object of {@code checkpoint}, which must be the latest saved one
    * or a savepoint, to {@code lossHandler}. The collector retains the checkpoint until the
-   * handler's future completes. One pass of a job runs at a time.
-   *
-   * @param verifiedTables a thread-safe set of the tables to skip; each intact table is added
+   * handler's future completes.
    */
   <T> CompletableFuture<T> verifyCheckpoint(
       CheckpointRef checkpoint,
-      Set<String> verifiedTables,
-      Function<SortedMap<String, IOException>, CompletableFuture<T>> lossHandler) {
-    collector.retainCheckpoint(checkpoint);
-    CompletableFuture<SortedMap<String, IOException>> pass =
-        latestPass
-            .exceptionally(_ -> null)
-            .thenCompose(_ -> job.callSnapshotStore(() -> findLosses(checkpoint, verifiedTables)))
-            .thenApply(
-                losses -> {
-                  job.reportSuspects(losses.keySet());
-                  return losses;
-                });
-    latestPass = pass;
-    return pass.thenCompose(lossHandler)
-        .whenComplete((_, _) -> collector.releaseCheckpoint(checkpoint));
+      Function<SortedMap<String, String>, CompletableFuture<T>> lossHandler) {
+    return callRetaining(
+        checkpoint,
+        () -> checkAllTables(checkpoint).thenCompose(result -> lossHandler.apply(result.losses())));
   }
 
-  private SortedMap<String, IOException> findLosses(
-      CheckpointRef checkpoint, Set<String> verifiedTables) throws IOException {
-    Scheduler scheduler = job.leader().platform().scheduler();
-    ObjectStore objects = job.createRetryingObjects();
-    CheckpointManifest manifest =
-        CheckpointManifest.FORMAT.readDocument(objects, checkpoint.manifestObject());
-    return new ObjectAudit(objects)
-        .findLossesAndDamage(
-            manifest.streamHandles().toList(),
-            List.of(),
-            verifiedTables,
-            job.leader().readBudget().createAccount(() -> {}),
-            scheduler.getReadAheadExecutor());
+  /**
+   * Precedes a savepoint after which the job pauses, so that {@link #verifyLastCheckpoint} reads
+   * only the newest tables and lists nothing. It never fails, because that does all that is left.
+   */
+  CompletableFuture<Void> preverifyTables() {
+    preverifiedMark = null;
+    long startNanos = job.leader().getNanos();
+    CheckpointRef checkpoint = job.getRecord().checkpoints().getSavepointCandidate();
+    return callRetaining(checkpoint, () -> checkAllTables(checkpoint))
+        .thenCompose(result -> repeatPass(result.mark(), startNanos, Long.MAX_VALUE))
+        .handle(
+            (mark, _) -> {
+              preverifiedMark = mark;
+              preverifiedNanos = job.leader().getNanos();
+              return null;
+            });
+  }
+
+  /** {@code startNanos} is the start of the pass that has given {@code mark}. */
+  private CompletableFuture<VerificationMark> repeatPass(
+      VerificationMark mark, long startNanos, long previousMillis) {
+    long millis = job.leader().getMillisSince(startNanos);
+    if (millis <= LONG_PASS_MILLIS || millis >= previousMillis / 4 * 3)
+      return CompletableFuture.completedFuture(mark);
+    long nextStartNanos = job.leader().getNanos();
+    CheckpointRef checkpoint = job.getRecord().checkpoints().getSavepointCandidate();
+    return callRetaining(
+            checkpoint,
+            () ->
+                readManifest(checkpoint)
+                    .thenCompose(
+                        manifest ->
+                            createPass(manifest, checkpoint.manifestObject(), mark)
+                                .readNewTables()))
+        .thenApply(this::reportLosses)
+        .thenCompose(result -> repeatPass(result.mark(), nextStartNanos, millis));
+  }
+
+  /** Returns the cause for each lost object of {@code manifest}, which is not stored yet. */
+  CompletableFuture<SortedMap<String, String>> verifyLastCheckpoint(CheckpointManifest manifest) {
+    String name =
+        ObjectNames.createName(manifest.checkpoint(), job.getRecord().epoch(), "manifest");
+    VerificationMark preverified = preverifiedMark;
+    preverifiedMark = null;
+    CompletableFuture<Result> pass =
+        preverified != null
+                && job.leader().getMillisSince(preverifiedNanos)
+                    < PREVERIFICATION_TIMEOUT.toMillis()
+            ? createPass(manifest, name, preverified).readNewTables()
+            : queueStep(() -> checkAllTables(manifest, name));
+    return pass.thenApply(Result::losses);
+  }
+
+  private CompletableFuture<Result> checkAllTables(CheckpointRef checkpoint) {
+    return queueStep(
+        () ->
+            readManifest(checkpoint)
+                .thenCompose(
+                    manifest ->
+                        checkAllTables(manifest, checkpoint.manifestObject())
+                            .thenApply(
+                                result -> {
+                                  if (isLarge(manifest)) storeMark(result.mark());
+                                  return reportLosses(result);
+                                })));
+  }
+
+  /** A small state is read in full, which costs less than a mark and a listing. */
+  private CompletableFuture<Result> checkAllTables(CheckpointManifest manifest, String name) {
+    return isLarge(manifest)
+        ? loadMark().thenCompose(mark -> createPass(manifest, name, mark).checkAllTables(-1))
+        : createPass(manifest, name, VerificationMark.NONE).readNewTables();
+  }
+
+  private VerificationPass createPass(
+      CheckpointManifest manifest, String name, VerificationMark mark) {
+    return new VerificationPass(
+        job, createRequests(/* isBackground= */ false), manifest, name, mark);
+  }
+
+  private StoreRequests.Group createRequests(boolean isBackground) {
+    return job.leader().storeRequests().createGroup(isBackground);
+  }
+
+  /** Runs the steps that use {@link #storedMark} one at a time. */
+  private <T> CompletableFuture<T> queueStep(Supplier<CompletableFuture<T>> step) {
+    if (periodicRequests != null) periodicRequests.moveToForeground();
+    CompletableFuture<T> result = latestStep.exceptionally(_ -> null).thenCompose(_ -> step.get());
+    latestStep = result;
+    return result;
+  }
+
+  private <T> CompletableFuture<T> callRetaining(
+      CheckpointRef checkpoint, Supplier<CompletableFuture<T>> action) {
+    collector.retainCheckpoint(checkpoint);
+    return action.get().whenComplete((_, _) -> collector.releaseCheckpoint(checkpoint));
+  }
+
+  private CompletableFuture<CheckpointManifest> readManifest(CheckpointRef checkpoint) {
+    return job.callSnapshotStore(
+        () ->
+            CheckpointManifest.FORMAT.readDocument(
+                job.createRetryingObjects(), checkpoint.manifestObject()));
+  }
+
+  private CompletableFuture<VerificationMark> loadMark() {
+    return storedMark != null
+        ? CompletableFuture.completedFuture(storedMark)
+        : job.callSnapshotStore(marks::loadMark).thenApply(mark -> storedMark = mark);
+  }
+
+  /** Nothing waits for the write, because a full store must not prevent a savepoint. */
+  private void storeMark(VerificationMark mark) {
+    storedMark = mark;
+    Callable<Boolean> write =
+        () -> {
+          marks.storeMark(mark);
+          return true;
+        };
+    latestWrite =
+        logFailure(
+            "record a verification", latestWrite.thenCompose(_ -> job.callSnapshotStore(write)));
+  }
+
+  private long getEpochMillis() {
+    return job.leader().platform().scheduler().getEpochMillis();
+  }
+
+  private Result reportLosses(Result result) {
+    job.reportSuspects(result.losses().keySet());
+    return result;
+  }
+
+  /** Returns a future that completes normally after {@code step}. */
+  private CompletableFuture<?> logFailure(String action, CompletableFuture<?> step) {
+    return step.handle(
+        (_, failure) -> {
+          if (failure != null)
+            LOG.warn("Job {} cannot {}: {}", job.getRecord().name(), action, failure.getMessage());
+          return true;
+        });
+  }
+
+  private boolean isLarge(CheckpointManifest manifest) {
+    return countStateBytes(manifest) > job.leader().settings().maxRereadBytes();
+  }
+
+  private static long countStateBytes(CheckpointManifest manifest) {
+    return manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum();
   }
 }

@@ -1,0 +1,221 @@
+package dev.weir.runtime.coordinator.context;
+
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.membership.WorkerRegistry;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.Timeouts;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Spreads repeatable work on the snapshot store over all workers, whether or not they run its job.
+ * Runs in the leader's event loop.
+ *
+ * <p>A request moves to another worker if its worker is lost, fails it or is slow, and the first
+ * result counts. The {@link Group} with the fewest running requests is served first.
+ */
+public final class StoreRequests {
+  /** Bounds the heap and the bandwidth that all jobs' requests take on a worker. */
+  private static final int MAX_REQUESTS_PER_WORKER = 4;
+
+  private static final int WORKERS_PER_BACKGROUND_REQUEST = 8;
+  private static final int MAX_FAILURE_COUNT = 2;
+  private static final int FIRST_HEDGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(2));
+
+  /** Covers the restart of a worker. */
+  private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+
+  private static final class Request {
+    final Group group;
+    final Command.StoreCommand command;
+    final CompletableFuture<Report.StoreReport> result = new CompletableFuture<>();
+    final List<WorkerSession> runningWorkers = new ArrayList<>();
+    final List<WorkerSession> failedWorkers = new ArrayList<>();
+    long hedgeTick;
+
+    Request(Group group, Command.StoreCommand command) {
+      this.group = group;
+      this.command = command;
+    }
+
+    boolean isUntriedOn(WorkerSession worker) {
+      return !runningWorkers.contains(worker) && !failedWorkers.contains(worker);
+    }
+  }
+
+  /** The requests of one operation. The first failure fails all of them. */
+  public final class Group {
+    private final Deque<Request> queue = new ArrayDeque<>();
+    private boolean isBackground;
+    private int runningCount;
+    private Optional<RequestException> failure = Optional.empty();
+
+    private Group(boolean isBackground) {
+      this.isBackground = isBackground;
+    }
+
+    /** Lifts the limit on the running requests of a background group. */
+    public void moveToForeground() {
+      isBackground = false;
+    }
+
+    /** {@code commandFactory} gets the request's id. The future fails with a refusal. */
+    public <R extends Report.StoreReport> CompletableFuture<R> sendRequest(
+        Function<String, Command.StoreCommand> commandFactory, Class<R> reportType) {
+      if (failure.isPresent()) return CompletableFuture.failedFuture(failure.get());
+      Request request = new Request(this, commandFactory.apply(term + "-" + ++requestCount));
+      queueRequest(request);
+      sendQueuedRequests();
+      return request.result.thenApply(reportType::cast);
+    }
+
+    /** Fails the unanswered requests, and all later ones. */
+    public void failRequests(RequestException cause) {
+      failure = Optional.of(cause);
+      List<Request> failed = new ArrayList<>(queue);
+      queue.clear();
+      waitingGroups.remove(this);
+      runningRequests.values().stream().filter(other -> other.group == this).forEach(failed::add);
+      failed.forEach(request -> request.result.completeExceptionally(cause));
+    }
+  }
+
+  private final WorkerRegistry workers;
+  private final long term;
+  private final List<Group> waitingGroups = new ArrayList<>();
+  private final Map<String, Request> runningRequests = new LinkedHashMap<>();
+  private final Map<WorkerSession, Integer> runningCounts = new LinkedHashMap<>();
+  private long requestCount;
+  private long tickCount;
+  private int shortageTickCount;
+
+  public StoreRequests(WorkerRegistry workers, long term) {
+    this.workers = workers;
+    this.term = term;
+  }
+
+  public Group createGroup(boolean isBackground) {
+    return new Group(isBackground);
+  }
+
+  public void handleReport(WorkerSession worker, Report.StoreReport report) {
+    Request request = runningRequests.get(report.requestId());
+    if (request == null || !releaseWorker(request, worker)) return;
+    if (report instanceof Report.StoreRequestFailed failed) {
+      request.failedWorkers.add(worker);
+      boolean isFinal =
+          request.failedWorkers.size() >= MAX_FAILURE_COUNT
+              || workers.listResponsive().stream().noneMatch(request::isUntriedOn);
+      if (!isFinal) requeueIfIdle(request);
+      else if (request.runningWorkers.isEmpty() && !request.result.isDone()) {
+        RequestException cause =
+            RequestException.createFailure(failed.isOutage(), failed.message());
+        request.group.failRequests(cause);
+        request.result.completeExceptionally(cause);
+      }
+    } else {
+      request.result.complete(report);
+    }
+    sendQueuedRequests();
+  }
+
+  public void handleWorkerLoss(WorkerSession worker) {
+    for (Request request : List.copyOf(runningRequests.values())) {
+      if (releaseWorker(request, worker)) requeueIfIdle(request);
+    }
+  }
+
+  public void handleTick() {
+    tickCount++;
+    boolean isShort = !waitingGroups.isEmpty() && workers.listResponsive().isEmpty();
+    shortageTickCount = isShort ? shortageTickCount + 1 : 0;
+    if (shortageTickCount > MAX_SHORTAGE_TICKS) {
+      RequestException cause =
+          RequestException.createRefusal(
+              "No worker is connected to read the job's state. Start one, and repeat the command.");
+      List.copyOf(waitingGroups).forEach(group -> group.failRequests(cause));
+    }
+    sendQueuedRequests();
+    for (Request request : List.copyOf(runningRequests.values())) {
+      if (!request.result.isDone()
+          && tickCount >= request.hedgeTick
+          && request.group.queue.isEmpty())
+        selectWorker(request, workers.listResponsive())
+            .ifPresent(worker -> sendToWorker(request, worker));
+    }
+  }
+
+  private void queueRequest(Request request) {
+    if (request.group.queue.isEmpty()) waitingGroups.add(request.group);
+    request.group.queue.add(request);
+  }
+
+  private void requeueIfIdle(Request request) {
+    if (!request.result.isDone() && request.runningWorkers.isEmpty()) queueRequest(request);
+  }
+
+  private void sendQueuedRequests() {
+    if (waitingGroups.isEmpty()) return;
+    List<WorkerSession> candidates = workers.listResponsive();
+    int backgroundLimit = Math.ceilDiv(candidates.size(), WORKERS_PER_BACKGROUND_REQUEST);
+    while (true) {
+      Optional<Group> next =
+          waitingGroups.stream()
+              .filter(group -> !group.isBackground || group.runningCount < backgroundLimit)
+              .min(Comparator.comparingInt(group -> group.runningCount));
+      if (next.isEmpty()) return;
+      Group group = next.get();
+      Request request = group.queue.getFirst();
+      // The workers that could take a failed request may have left.
+      if (candidates.stream().noneMatch(request::isUntriedOn)) request.failedWorkers.clear();
+      Optional<WorkerSession> worker = selectWorker(request, candidates);
+      if (worker.isEmpty()) return;
+      sendToWorker(group.queue.removeFirst(), worker.get());
+      waitingGroups.remove(group);
+      if (!group.queue.isEmpty()) waitingGroups.add(group);
+    }
+  }
+
+  private Optional<WorkerSession> selectWorker(Request request, List<WorkerSession> candidates) {
+    return candidates.stream()
+        .filter(worker -> getRunningCount(worker) < MAX_REQUESTS_PER_WORKER)
+        .filter(request::isUntriedOn)
+        .min(
+            Comparator.comparing((WorkerSession worker) -> !worker.isPreferred())
+                .thenComparingInt(this::getRunningCount));
+  }
+
+  private int getRunningCount(WorkerSession worker) {
+    return runningCounts.getOrDefault(worker, 0);
+  }
+
+  private void sendToWorker(Request request, WorkerSession worker) {
+    request.hedgeTick =
+        tickCount + ((long) FIRST_HEDGE_TICKS << Math.min(2 * request.runningWorkers.size(), 20));
+    request.runningWorkers.add(worker);
+    request.group.runningCount++;
+    runningCounts.merge(worker, 1, Integer::sum);
+    runningRequests.put(request.command.requestId(), request);
+    worker.sendCommand(request.command);
+  }
+
+  /** Returns whether {@code worker} was running {@code request}. */
+  private boolean releaseWorker(Request request, WorkerSession worker) {
+    if (!request.runningWorkers.remove(worker)) return false;
+    request.group.runningCount--;
+    runningCounts.computeIfPresent(worker, (_, count) -> count == 1 ? null : count - 1);
+    if (request.runningWorkers.isEmpty()) runningRequests.remove(request.command.requestId());
+    return true;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.concurrent.OutageException;
+import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+
+/** Runs the leader's requests on the snapshot store, and answers each one. */
+record StoreCommands(WorkerContext context) {
+  void startCommand(Command.StoreCommand command) {
+    context
+        .loop()
+        .runBlocking(
+            () -> runCommand(command),
+            context.reporter(),
+            thrown ->
+                context
+                    .reporter()
+                    .accept(
+                        new Report.StoreRequestFailed(
+                            command.requestId(),
+                            "Cannot use the snapshot store: " + thrown.getMessage(),
+                            OutageException.isOutage(thrown))));
+  }
+
+  private Report runCommand(Command.StoreCommand command) throws IOException {
+    Scheduler scheduler = context.platform().scheduler();
+    ObjectStore objects = new RetryingObjectStore(context.platform().objects(), scheduler);
+    return switch (command) {
+      case Command.CheckTables(var requestId, var jobId, var check) ->
+          new Report.TablesChecked(
+              requestId,
+              check.runCheck(
+                  objects.withPrefix(JobRecord.getPrefix(jobId)),
+                  scheduler.getReadAheadExecutor()));
+    };
+  }
+}
