@@ -22,6 +22,7 @@
     <module>weir-servers</module>
     <module>weir-runtime</module>
     <module>weir-connectors</module>
+    <module>weir-iceberg</module>
     <module>jobs/meter</module>
     <module>weir-tools</module>
     <module>weir-cli</module>
@@ -36,6 +37,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <aws.version>2.59.7</aws.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <jmh.version>1.37</jmh.version>
     <kafka.version>4.4.0</kafka.version>
     <errorprone.options>-XepExcludedPaths:.*/generated-.*sources/.* -XepDisableWarningsInGeneratedCode</errorprone.options>
@@ -68,6 +70,11 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-connectors</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
+        <artifactId>weir-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -214,6 +221,27 @@
         <groupId>org.apache.avro</groupId>
         <artifactId>avro</artifactId>
         <version>1.12.2</version>
+      </dependency>
+      <dependency>
+        <!-- Despite its name, this jar does not bring Hadoop. The version is the one that Iceberg uses. -->
+        <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-hadoop</artifactId>
+        <version>1.17.1</version>
+        <exclusions>
+          <exclusion>
+            <groupId>commons-pool</groupId>
+            <artifactId>commons-pool</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>javax.annotation</groupId>
+            <artifactId>javax.annotation-api</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
       </dependency>
       <dependency>
         <groupId>de.siegmar</groupId>

@@ -17,6 +17,16 @@
       <groupId>dev.weir</groupId>
       <artifactId>weir-api</artifactId>
     </dependency>
+    <!-- Only to connect to a catalog. Hardwood reads the files. -->
+    <dependency>
+      <groupId>dev.weir</groupId>
+      <artifactId>weir-iceberg</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hardwood</groupId>
+      <artifactId>hardwood-core</artifactId>
+      <version>1.1.0.Final</version>
+    </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>

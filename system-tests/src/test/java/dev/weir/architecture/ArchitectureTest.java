@@ -52,7 +52,8 @@ class ArchitectureTest {
     "runtime, runtime state api",
     "connectors, connectors api",
     "meter, meter api",
-    "tools, tools api", // The reference checker shares no code with the job.
+    "iceberg, iceberg connectors api",
+    "tools, tools iceberg api", // The reference checker shares no code with the job.
     "servers, servers"
   })
   void moduleUsesOnlyItsDependencies(String module, String allowedModules) {

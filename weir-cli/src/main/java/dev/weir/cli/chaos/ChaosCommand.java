@@ -49,7 +49,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(
       names = "--output-kind",
       paramLabel = "KIND",
-      description = "kafka (default), directory or postgresql.")
+      description = "kafka (default), directory, postgresql or iceberg.")
   private OutputKind outputKind = OutputKind.KAFKA;
 
   @Option(

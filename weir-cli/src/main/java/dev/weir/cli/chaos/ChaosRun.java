@@ -48,7 +48,7 @@ final class ChaosRun implements AutoCloseable {
         "Starting 3 Kafka brokers, 3 ZooKeeper servers, MinIO, 2 coordinators and %d workers"
             .formatted(settings.workerCount()));
     ChaosCluster cluster =
-        new ChaosCluster(directory, REPLICA_COUNT, settings.outputKind() == OutputKind.POSTGRESQL);
+        new ChaosCluster(directory, REPLICA_COUNT, settings.outputKind().needsPostgres());
     startedCluster = cluster;
     Map<String, FillableDisk> disks = mountDisks(cluster);
     cluster.startNodes(

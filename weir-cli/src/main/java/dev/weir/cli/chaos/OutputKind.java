@@ -1,6 +1,7 @@
 package dev.weir.cli.chaos;
 
 import dev.weir.cli.chaos.check.DirectoryObserver;
+import dev.weir.cli.chaos.check.IcebergObserver;
 import dev.weir.cli.chaos.check.KafkaObserver;
 import dev.weir.cli.chaos.check.OutputObserver;
 import dev.weir.cli.chaos.check.PostgresObserver;
@@ -12,7 +13,8 @@ import java.nio.file.Path;
 public enum OutputKind {
   KAFKA,
   DIRECTORY,
-  POSTGRESQL;
+  POSTGRESQL,
+  ICEBERG;
 
   /** The name of the disk that holds {@link #DIRECTORY} outputs. */
   static final String DISK_NAME = "output";
@@ -23,7 +25,12 @@ public enum OutputKind {
       case KAFKA -> cluster.getServers().getKafkaLocation(jobName);
       case DIRECTORY -> cluster.getDiskDirectory(DISK_NAME).resolve(jobName).toString();
       case POSTGRESQL -> cluster.getServers().getPostgresLocation(jobName);
+      case ICEBERG -> cluster.getServers().getIcebergLocation(jobName);
     };
+  }
+
+  boolean needsPostgres() {
+    return this == POSTGRESQL || this == ICEBERG;
   }
 
   OutputObserver createObserver(ChaosCluster cluster, String jobName) throws IOException {
@@ -31,6 +38,7 @@ public enum OutputKind {
       case KAFKA -> new KafkaObserver(getLocation(cluster, jobName));
       case DIRECTORY -> new DirectoryObserver(Path.of(getLocation(cluster, jobName)));
       case POSTGRESQL -> new PostgresObserver(cluster.getServers().getPostgres(), jobName);
+      case ICEBERG -> new IcebergObserver(getLocation(cluster, jobName));
     };
   }
 }

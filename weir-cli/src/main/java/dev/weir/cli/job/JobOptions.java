@@ -38,8 +38,9 @@ public final class JobOptions {
       """
       %nAll other flags go to the job, and must follow JOB. Most jobs need these:
             --input=LOCATION                 A file, a directory or kafka://HOST:PORT/TOPIC.
-            --output=LOCATION                A directory, kafka://HOST:PORT/PREFIX or
-                                               postgresql://USER@HOST/DATABASE.
+            --output=LOCATION                A directory, kafka://HOST:PORT/PREFIX,
+                                               postgresql://USER@HOST/DATABASE or
+                                               iceberg://NAMESPACE?catalog=CATALOG.
             --bounded                        Stop at the present end of a topic.
       docs/meter-job.md lists the flags of the built-in job meter.""";
 

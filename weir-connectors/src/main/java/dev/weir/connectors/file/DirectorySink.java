@@ -10,8 +10,6 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
-import dev.weir.connectors.chunk.CompressedChunkEncoder;
-import dev.weir.connectors.json.JsonRowEncoder;
 import java.io.IOException;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
@@ -22,14 +20,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Publishes each checkpoint as one directory of JSON Lines files, which appears in one rename. */
+/** Publishes each checkpoint as one directory of files, which appears in one rename. */
 public final class DirectorySink implements Sink {
   /** Each task buffers rows for each shard, and each shard costs a file and a sync. */
   static final int MAX_SHARD_COUNT = 4;
 
   private final OutputDirectory output;
+  private final ShardFormat format;
 
+  /** Creates a sink that writes JSON Lines. */
   public DirectorySink(Path outputDirectory) {
+    this(outputDirectory, ShardFormat.JSON_LINES);
+  }
+
+  DirectorySink(Path outputDirectory, ShardFormat format) {
+    this.format = format;
     output = new OutputDirectory(outputDirectory.toAbsolutePath());
   }
 
@@ -74,13 +79,7 @@ public final class DirectorySink implements Sink {
 
   @Override
   public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
-    JsonRowEncoder<T> rowEncoder = new JsonRowEncoder<>(stream.format());
-    return new CompressedChunkEncoder<>(
-        CompressedChunkEncoder.Content.JSON_LINES,
-        (row, rows) -> {
-          rowEncoder.writeRow(row, rows);
-          rows.writeByte('\n');
-        });
+    return format.createEncoder(stream, checkpoint);
   }
 
   @Override
@@ -100,7 +99,7 @@ public final class DirectorySink implements Sink {
         .map(commit -> OutputDirectory.formatCheckpointName(commit.checkpoint()))
         .map(output.path()::resolve)
         .ifPresent(lastEntries::add);
-    return new Session(output, directory, lastCommit, lastEntries);
+    return new Session(directory, lastCommit, lastEntries);
   }
 
   private static void checkStreamName(String name) {
@@ -113,18 +112,12 @@ public final class DirectorySink implements Sink {
             .formatted(name, OutputDirectory.COMMIT_FILE_NAME));
   }
 
-  private static final class Session implements SinkSession {
-    private final OutputDirectory output;
+  private final class Session implements SinkSession {
     private final SessionDirectory directory;
     private final Optional<CommitRecord> lastCommit;
     private List<Path> lastEntries;
 
-    Session(
-        OutputDirectory output,
-        SessionDirectory directory,
-        Optional<CommitRecord> lastCommit,
-        List<Path> lastEntries) {
-      this.output = output;
+    Session(SessionDirectory directory, Optional<CommitRecord> lastCommit, List<Path> lastEntries) {
       this.directory = directory;
       this.lastCommit = lastCommit;
       this.lastEntries = lastEntries;
@@ -140,6 +133,7 @@ public final class DirectorySink implements Sink {
         throws IOException {
       return new DirectoryTransaction(
           output,
+          format,
           directory,
           commit,
           rowCounts.keySet(),

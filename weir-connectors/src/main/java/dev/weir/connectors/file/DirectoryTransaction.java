@@ -1,15 +1,11 @@
 package dev.weir.connectors.file;
 
-import static dev.weir.connectors.chunk.CompressedChunkEncoder.Content.JSON_LINES;
-
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkTransaction;
-import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +24,7 @@ final class DirectoryTransaction implements SinkTransaction {
   private static final int MAX_CONCURRENCY = 8;
 
   private final OutputDirectory output;
+  private final ShardFormat format;
   private final SessionDirectory session;
   private final CommitRecord commit;
   private final List<Path> previousEntries;
@@ -40,6 +37,7 @@ final class DirectoryTransaction implements SinkTransaction {
 
   DirectoryTransaction(
       OutputDirectory output,
+      ShardFormat format,
       SessionDirectory session,
       CommitRecord commit,
       Set<Shard> shards,
@@ -47,6 +45,7 @@ final class DirectoryTransaction implements SinkTransaction {
       Consumer<List<Path>> entryListener)
       throws IOException {
     this.output = output;
+    this.format = format;
     this.session = session;
     this.commit = commit;
     this.previousEntries = previousEntries;
@@ -74,18 +73,18 @@ final class DirectoryTransaction implements SinkTransaction {
 
   @Override
   public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
-    String fileName = String.format(Locale.ROOT, "part-%04d.jsonl", shard.index());
-    Path file = stagedDirectory.resolve(shard.stream()).resolve(fileName);
+    String fileName = String.format(Locale.ROOT, "part-%04d", shard.index());
+    Path stem = stagedDirectory.resolve(shard.stream()).resolve(fileName);
     boolean isLoadingChunk = false;
-    try (FileChannel channel = DurableFiles.createFile(file)) {
+    try (ShardFormat.Writer writer = format.openWriter(stem)) {
       while (true) {
         isLoadingChunk = true;
         byte[] chunk = chunks.readChunk();
         isLoadingChunk = false;
         if (chunk == null) break;
-        DurableFiles.writeFully(channel, CompressedChunkEncoder.decompressChunk(JSON_LINES, chunk));
+        writer.writeChunk(chunk);
       }
-      channel.force(false);
+      writer.syncFiles();
     } catch (IOException exception) {
       throw isLoadingChunk ? exception : session.convertWriteFailure(output.path(), exception);
     }

@@ -72,7 +72,7 @@ public final class DurableFiles {
   }
 
   /** Tolerates another process that deletes the same tree. */
-  static void deleteRecursively(Path path) throws IOException {
+  public static void deleteRecursively(Path path) throws IOException {
     if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
       for (Path entry : listEntries(path)) deleteRecursively(entry);
     }

@@ -79,8 +79,12 @@ public final class FileConnectorFactory implements ConnectorFactory {
   }
 
   private static Path resolveLocation(String location, JobArguments arguments) {
-    String path =
-        location.startsWith(URI_PREFIX) ? location.substring(URI_PREFIX.length()) : location;
+    return resolvePath(
+        location.startsWith(URI_PREFIX) ? location.substring(URI_PREFIX.length()) : location,
+        arguments);
+  }
+
+  static Path resolvePath(String path, JobArguments arguments) {
     if (path.isEmpty()) throw new ConfigurationException("An input or output path is empty");
     return arguments.resolvePath(path);
   }

@@ -1,11 +1,13 @@
 package dev.weir.tools.io;
 
+import dev.hardwood.InputFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Output with one subdirectory for each checkpoint. */
 record DirectoryOutput(Path directory) implements OutputReader {
@@ -34,17 +36,23 @@ record DirectoryOutput(Path directory) implements OutputReader {
         for (Path file :
             LineFiles.listEntries(resolveCheckpoint(commit).resolve(stream.getName()))) {
           splits.add(
-              action ->
-                  LineFiles.scanLines(
-                      file,
-                      line ->
-                          action.accept(
-                              Row.parseJson(stream, line.getBytes(StandardCharsets.UTF_8)),
-                              commit.checkpoint())));
+              action -> scanFile(stream, file, row -> action.accept(row, commit.checkpoint())));
         }
       }
     }
     return splits;
+  }
+
+  private static void scanFile(RowStream stream, Path file, Consumer<Row> action)
+      throws IOException {
+    if (file.toString().endsWith(".parquet")) {
+      ParquetRows.scanRows(
+          InputFile.of(file), row -> action.accept(Row.readColumns(stream, row::getValue)));
+    } else {
+      LineFiles.scanLines(
+          file,
+          line -> action.accept(Row.parseJson(stream, line.getBytes(StandardCharsets.UTF_8))));
+    }
   }
 
   private Path resolveCheckpoint(Commit commit) {

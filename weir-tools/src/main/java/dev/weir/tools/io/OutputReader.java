@@ -30,9 +30,12 @@ public interface OutputReader {
     if (KafkaLocation.isKafkaLocation(location))
       return new KafkaOutput(KafkaLocation.parseLocation(location, kafkaConfigFile));
     if (location.startsWith("postgresql://")) return new PostgresOutput(location);
+    if (location.startsWith("iceberg://")) return new IcebergOutput(location);
+    if (location.startsWith("parquet://"))
+      return new DirectoryOutput(Path.of(location.substring("parquet://".length())));
     if (location.contains("://"))
       throw new ConfigurationException(
-          "--output must be a directory, or start with kafka:// or postgresql://");
+          "--output must be a directory, or start with kafka://, postgresql://, iceberg:// or parquet://");
     return new DirectoryOutput(Path.of(location));
   }
 
@@ -47,6 +50,11 @@ public interface OutputReader {
   /** Returns whether a billing row replaces the earlier ones of its key. */
   default boolean keepsOnlyLatestBilling() {
     return false;
+  }
+
+  /** Returns whether a split has its rows in the order of their publication. */
+  default boolean hasRowOrder() {
+    return true;
   }
 
   default CommitFollower followCommits() {

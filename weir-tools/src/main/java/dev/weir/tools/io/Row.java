@@ -5,9 +5,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One output row with a number for each field: a period is {@code YYYYMM}, a state or reason is its
@@ -68,6 +71,31 @@ public final class Row {
                   new String(json, StandardCharsets.UTF_8),
                   exception.getMessage()));
     }
+  }
+
+  /** Reads typed values by column name. A time is a timestamp if it partitions its table. */
+  static Row readColumns(RowStream stream, Function<String, @Nullable Object> columns) {
+    List<String> fieldNames = stream.getFieldNames();
+    long[] values = new long[fieldNames.size()];
+    try {
+      for (int index = 0; index < values.length; index++) {
+        String name = fieldNames.get(index);
+        boolean isText = TEXT_FIELDS.contains(name);
+        values[index] =
+            switch (columns.apply(name)) {
+              case String text when isText -> encodeText(name, text);
+              case Long number when !isText -> number;
+              case Instant time when !isText -> time.toEpochMilli();
+              case null, default ->
+                  throw new IllegalArgumentException(
+                      "the column " + name + " is null or of the wrong type");
+            };
+      }
+    } catch (IllegalArgumentException exception) {
+      throw new VerificationException(
+          "malformed %s row: %s".formatted(stream.getName(), exception.getMessage()));
+    }
+    return new Row(stream, values);
   }
 
   private static long encodeText(String fieldName, String text) {

@@ -309,7 +309,7 @@ public final class Verifier {
       RowOrderChecker orderChecker = new RowOrderChecker();
       split.scanRows(
           (row, checkpoint) -> {
-            orderChecker.checkRow(row, checkpoint);
+            if (output.hasRowOrder()) orderChecker.checkRow(row, checkpoint);
             Integer commitIndex = commitIndexes.get(checkpoint);
             if (commitIndex == null) {
               unknownCheckpoints.add(checkpoint);

@@ -1,11 +1,14 @@
 package dev.weir.cli.chaos.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.PostgresServer;
 import dev.weir.servers.ServerProcess;
 import dev.weir.servers.ZooKeeperEnsemble;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,6 +39,7 @@ public final class Servers implements AutoCloseable {
   private final MinioServer minio;
   private final KafkaCluster kafka;
   private final @Nullable PostgresServer postgres;
+  private final Path icebergConfigFile;
 
   /** Starts {@code replicaCount} servers each of Kafka and ZooKeeper. */
   Servers(Path directory, int replicaCount, boolean hasPostgres) throws IOException {
@@ -50,6 +54,17 @@ public final class Servers implements AutoCloseable {
                 List.of("-Xmx1g", "-XX:+UseSerialGC", formatTemporaryDirectoryOption(directory)))
             .start();
     postgres = hasPostgres ? PostgresServer.start() : null;
+    icebergConfigFile = directory.resolve("iceberg.properties");
+    if (postgres != null) {
+      Map<String, String> environment = minio.getClientEnvironment();
+      Files.write(
+          icebergConfigFile,
+          List.of(
+              "jdbc.password=" + postgres.getPassword(),
+              "s3.endpoint=" + replaceHost(minio.getEndpoint().toString()),
+              "s3.access-key-id=" + environment.get("AWS_ACCESS_KEY_ID"),
+              "s3.secret-access-key=" + environment.get("AWS_SECRET_ACCESS_KEY")));
+    }
   }
 
   public ZooKeeperEnsemble getZooKeeper() {
@@ -84,6 +99,16 @@ public final class Servers implements AutoCloseable {
   public String getPostgresLocation(String schema) {
     return "postgresql://%s@%s:%d/postgres?schema=%s"
         .formatted(getPostgres().getUser(), ProxyNetwork.HOST, getPostgres().getPort(), schema);
+  }
+
+  /** Returns an output whose catalog is in PostgreSQL, and whose tables are on MinIO. */
+  public String getIcebergLocation(String namespace) {
+    return "iceberg://%s?catalog=%s&warehouse=s3://%s/warehouse&partition=usage.window_start&commit_interval=2s&config=%s"
+        .formatted(
+            namespace,
+            getPostgresLocation("public"),
+            MinioServer.BUCKET,
+            URLEncoder.encode(icebergConfigFile.toString(), UTF_8).replace("+", "%20"));
   }
 
   /** A killed JVM leaves the native libraries behind that it has unpacked. */

@@ -11,12 +11,12 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.ProbeSize;
+import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
-import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
@@ -172,7 +172,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
-    return StagedRowWriter.createEncoder(stream, checkpoint);
+    return TypedRowWriter.createEncoder(stream, checkpoint);
   }
 
   @Override

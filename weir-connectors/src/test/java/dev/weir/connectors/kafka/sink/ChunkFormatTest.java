@@ -11,12 +11,12 @@ import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.connectors.Invoice;
+import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.json.JsonRowEncoder;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
 import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
-import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import java.io.IOException;
@@ -129,7 +129,7 @@ class ChunkFormatTest {
           };
     }
     ChunkEncoder<int[]> encoder =
-        StagedRowWriter.createEncoder(new OutputSchema<>("rows", format, List.of(), false), 42);
+        TypedRowWriter.createEncoder(new OutputSchema<>("rows", format, List.of(), false), 42);
     Random random = new Random(seed);
     List<String> expectedRecords = new ArrayList<>();
     ArrayDeque<byte[]> chunks = new ArrayDeque<>();
@@ -149,7 +149,7 @@ class ChunkFormatTest {
       throws IOException {
     RowFormat<Invoice> format = RowFormat.forRecord(Invoice.class);
     ChunkEncoder<Invoice> encoder =
-        StagedRowWriter.createEncoder(
+        TypedRowWriter.createEncoder(
             new OutputSchema<>("rows", format, format.findColumns(List.of("id")), true), 42);
     List<String> expectedRecords = new ArrayList<>();
     for (Invoice invoice : Invoice.generateInvoices(seed, 30)) {
@@ -192,7 +192,7 @@ class ChunkFormatTest {
     int keyIndex = random.nextInt(keys.size() + 1);
     keys = keys.subList(keyIndex, Math.min(keyIndex + 1, keys.size()));
     ChunkEncoder<long[]> encoder =
-        StagedRowWriter.createEncoder(new OutputSchema<>("rows", format, keys, false), 42);
+        TypedRowWriter.createEncoder(new OutputSchema<>("rows", format, keys, false), 42);
     List<byte[]> chunks = new ArrayList<>();
     long[] row = new long[columnCount + 1];
     for (int chunkCount = 1 + random.nextInt(3); chunkCount > 0; chunkCount--) {
@@ -293,7 +293,7 @@ class ChunkFormatTest {
   }
 
   private static ChunkEncoder<Row> createEncoder(List<Column<Row>> keyColumns) {
-    return StagedRowWriter.createEncoder(
+    return TypedRowWriter.createEncoder(
         new OutputSchema<>("rows", TestOutput.FORMAT, keyColumns, false), 42);
   }
 

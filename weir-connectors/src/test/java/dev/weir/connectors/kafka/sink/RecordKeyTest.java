@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
+import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
 import dev.weir.connectors.kafka.sink.chunk.BatchIterator;
-import dev.weir.connectors.kafka.sink.chunk.StagedRowWriter;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -34,8 +34,7 @@ class RecordKeyTest {
 
   private static <T> void assertKeysDistinct(RowFormat<T> format, List<T> keys) throws IOException {
     ChunkEncoder<T> encoder =
-        StagedRowWriter.createEncoder(
-            new OutputSchema<>("rows", format, format.columns(), true), 1);
+        TypedRowWriter.createEncoder(new OutputSchema<>("rows", format, format.columns(), true), 1);
     keys.forEach(encoder::appendRow);
     ArrayDeque<byte[]> chunks = new ArrayDeque<>(List.of(encoder.finishChunk()));
     BatchIterator batches =

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink.chunk;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
+import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ public final class EncoderWarmUp {
             .withLong("sample_value", row -> row * row % 10_000_019)
             .withLong("sample_count", row -> row / 3 % 100);
     ChunkEncoder<Long> encoder =
-        StagedRowWriter.createEncoder(
+        TypedRowWriter.createEncoder(
             new OutputSchema<>("sample", format, List.of(format.columns().getFirst()), false), 1);
     for (long row = 0; row < ROW_COUNT; row++) encoder.appendRow(row);
     ArrayDeque<byte[]> chunks = new ArrayDeque<>(List.of(encoder.finishChunk()));

@@ -1,18 +1,19 @@
-package dev.weir.connectors.kafka.sink.chunk;
+package dev.weir.connectors.chunk;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Stages rows as typed values, which take a fraction of the bytes of compressed JSON. The shard's
- * writer makes Kafka records of them (journal/window-close.md). Numbers below are varints.
+ * writer makes Kafka records or Parquet files of them (journal/window-close.md). Numbers below are
+ * varints.
  *
  * <pre>
  * chunk:  checkpoint, length of the schema, schema, rows
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
  *         for each of those its string, or the signed difference of its number
  * </pre>
  */
-public final class StagedRowWriter<T> {
+public final class TypedRowWriter<T> {
   private final long checkpoint;
   private final Column<T>[] columns;
   private final ByteArrayOutput schema = new ByteArrayOutput(128);
@@ -36,7 +37,7 @@ public final class StagedRowWriter<T> {
   private ColumnValues previous = new ColumnValues(0);
 
   @SuppressWarnings("unchecked")
-  private StagedRowWriter(OutputSchema<T> stream, long checkpoint) {
+  private TypedRowWriter(OutputSchema<T> stream, long checkpoint, boolean maySkipGetters) {
     this.checkpoint = checkpoint;
     List<Column<T>> allColumns = new ArrayList<>(stream.format().columns());
     schema.writeVarLong(allColumns.size());
@@ -57,7 +58,10 @@ public final class StagedRowWriter<T> {
     for (int index = 0; index < columns.length; index++)
       isString[index] = columns[index] instanceof Column.OfString;
     int[] foundIndexes = allColumns.stream().mapToInt(ColumnValues::findIndex).toArray();
-    takesValues = columns.length > 0 && IntStream.of(foundIndexes).allMatch(index -> index >= 0);
+    takesValues =
+        maySkipGetters
+            && columns.length > 0
+            && IntStream.of(foundIndexes).allMatch(index -> index >= 0);
     valueIndexes = takesValues ? foundIndexes : IntStream.range(0, columns.length).toArray();
     current = new ColumnValues(columns.length);
   }
@@ -65,7 +69,20 @@ public final class StagedRowWriter<T> {
   public static <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
     return new CompressedChunkEncoder<>(
         CompressedChunkEncoder.Content.KAFKA_ROWS,
-        new StagedRowWriter<>(stream, checkpoint)::writeRow);
+        new TypedRowWriter<>(stream, checkpoint, true)::writeRow);
+  }
+
+  /** Creates an encoder that first passes each row's values, by column index, to {@code check}. */
+  public static <T> ChunkEncoder<T> createEncoder(
+      OutputSchema<T> stream, long checkpoint, Consumer<ColumnValues> check) {
+    TypedRowWriter<T> writer = new TypedRowWriter<>(stream, checkpoint, false);
+    return new CompressedChunkEncoder<>(
+        CompressedChunkEncoder.Content.KAFKA_ROWS,
+        (row, output) -> {
+          ColumnValues values = writer.readValues(row);
+          check.accept(values);
+          writer.writeValues(values, output);
+        });
   }
 
   static int countMaskBytes(int columnCount) {
