@@ -12,7 +12,8 @@ public interface KeyedFunction<K, T, R> {
   /**
    * Optionally names, through the {@code prefetch} methods of state, the entries that {@link
    * #processRecord} will read. Entries that are only in the snapshot store are then loaded while
-   * the task processes other keys. A change of state or an emitted record fails the job.
+   * the task processes other keys. A change of state or an emitted record fails the job. It may run
+   * several times for a record, also before the earlier records of the key are processed.
    */
   default void prefetchState(T record, KeyedContext<K, R> context) {}
 

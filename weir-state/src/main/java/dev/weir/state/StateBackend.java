@@ -14,6 +14,15 @@ public interface StateBackend extends AutoCloseable {
   default void rehearseRestore(StoreSpec spec) throws IOException {}
 
   /**
+   * Copies the tables that {@link #openStore} of {@code spec} reads to the local disk, and then the
+   * latest history up to {@code maxHistoryBytes}, as far as they fit. Tables that are local already
+   * cost no request. Blocks.
+   */
+  default WarmedTables warmTables(StoreSpec spec, long maxHistoryBytes) throws IOException {
+    return () -> {};
+  }
+
+  /**
    * Has the next snapshot of each store verify the tables that it has in these objects. It uploads
    * the local copy of a lost table, and fails if there is none.
    */

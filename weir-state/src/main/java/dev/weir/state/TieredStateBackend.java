@@ -9,6 +9,7 @@ import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.SuspectObjects;
+import dev.weir.state.store.CacheWarmer;
 import dev.weir.state.store.RestoreRehearsal;
 import dev.weir.state.store.TieredStore;
 import dev.weir.state.table.DiskCache;
@@ -36,12 +37,15 @@ public final class TieredStateBackend implements StateBackend {
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
   public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
-    this(settings, blockingExecutor, blockingExecutor);
+    this(settings, blockingExecutor, blockingExecutor, StateClock.STOPPED);
   }
 
   /** A restore waits for those of its reads that {@code restoreExecutor} has started. */
   public TieredStateBackend(
-      StateSettings settings, Executor blockingExecutor, Executor restoreExecutor) {
+      StateSettings settings,
+      Executor blockingExecutor,
+      Executor restoreExecutor,
+      StateClock clock) {
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
     TableSizes tableSizes =
@@ -57,7 +61,7 @@ public final class TieredStateBackend implements StateBackend {
             restoreExecutor,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_LOOKUPS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
-            new DownloadQueue(blockingExecutor),
+            new DownloadQueue(blockingExecutor, clock),
             new AtomicInteger());
   }
 
@@ -74,6 +78,11 @@ public final class TieredStateBackend implements StateBackend {
   @Override
   public void rehearseRestore(StoreSpec spec) throws IOException {
     RestoreRehearsal.loadSample(spec, resources);
+  }
+
+  @Override
+  public WarmedTables warmTables(StoreSpec spec, long maxHistoryBytes) throws IOException {
+    return CacheWarmer.warmTables(spec, resources, maxHistoryBytes);
   }
 
   @Override

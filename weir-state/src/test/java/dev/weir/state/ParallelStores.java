@@ -40,7 +40,10 @@ final class ParallelStores implements AutoCloseable {
     objects = new FileObjectStore(directory);
     backend =
         new TieredStateBackend(
-            new StateSettings(null, memoryBudgetBytes, 0), backgroundJobs::add, Runnable::run);
+            new StateSettings(null, memoryBudgetBytes, 0),
+            backgroundJobs::add,
+            Runnable::run,
+            StateClock.STOPPED);
   }
 
   /** Returns incompressible bytes that differ for each {@code seed}. */

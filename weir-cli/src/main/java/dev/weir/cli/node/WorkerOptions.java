@@ -7,10 +7,12 @@ import dev.weir.cli.console.Ranges;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.runtime.platform.LocalMachineProbe;
 import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
+import dev.weir.state.StateClock;
 import dev.weir.state.StateSettings;
 import dev.weir.state.TieredStateBackend;
 import java.io.IOException;
@@ -70,8 +72,13 @@ public final class WorkerOptions {
             stateDirectory,
             getStateMemoryBytes(),
             stateDirectory == null ? 0 : computeDiskCacheBytes(stateDirectory));
+    Scheduler scheduler = platform.scheduler();
     StateBackend backend =
-        new TieredStateBackend(stateSettings, platform.scheduler().getBlockingExecutor());
+        new TieredStateBackend(
+            stateSettings,
+            scheduler.getBlockingExecutor(),
+            scheduler.getBlockingExecutor(),
+            new StateClock(scheduler::getNanos, scheduler::scheduleAction));
     WorkerSettings settings =
         new WorkerSettings(
             name,

@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.runtime.exchange.RecordPosition;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,20 +15,39 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records that wait for a remote state read, and behind them the later records of the same
  * keys, in order. Timers wait for all of them, and for their own remote reads.
+ *
+ * <p>Records that share a read cost no further time at the store, so the limit on reads is far
+ * below that on records. One key's backlog then leaves space for the other keys.
  */
 final class DeferredRecords<T> {
-  private static final int MAX_RECORD_COUNT = 2048;
+  private static final int MAX_LOAD_COUNT = 2048;
+  private static final int MAX_RECORD_COUNT = 32_768;
   private static final int MAX_BYTE_COUNT = 1 << 20;
+
+  /** For how long watermarks are skipped, before one stops the input and waits for the records. */
+  private static final long MAX_SKIP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A record with its encoded size and its position. */
   record Entry<T>(
       T record, int byteCount, int partition, long offset, long watermark, long sequence) {}
 
-  private final Map<ByteBuffer, Queue<Entry<T>>> queuesByKey = new HashMap<>();
+  private static final class KeyQueue<T> {
+    final Queue<Entry<T>> entries = new ArrayDeque<>(2);
+
+    /** The loads that count against the limit; at most one for each entry. */
+    int loadCount;
+
+    @Nullable CompletableFuture<?> latestLoad;
+  }
+
+  private final Map<ByteBuffer, KeyQueue<T>> queuesByKey = new HashMap<>();
   private final Queue<ByteBuffer> loadedKeys = new ConcurrentLinkedQueue<>();
   private final Runnable loadListener;
   private int recordCount;
+  private int loadCount;
   private long byteCount;
+  private boolean isSkippingWatermarks;
+  private long skipStartNanos;
   private volatile boolean isTimerLoading;
 
   DeferredRecords(Runnable loadListener) {
@@ -43,16 +63,18 @@ final class DeferredRecords<T> {
   }
 
   boolean isFull() {
-    return recordCount >= MAX_RECORD_COUNT || byteCount >= MAX_BYTE_COUNT;
+    return loadCount >= MAX_LOAD_COUNT
+        || recordCount >= MAX_RECORD_COUNT
+        || byteCount >= MAX_BYTE_COUNT;
   }
 
   /**
    * Queues {@code record} if an earlier record of {@code key} waits, and returns whether it did.
    */
   boolean appendIfWaiting(ByteBuffer key, T record, int recordBytes, RecordPosition position) {
-    Queue<Entry<T>> queue = queuesByKey.get(key);
+    KeyQueue<T> queue = queuesByKey.get(key);
     if (queue == null) return false;
-    queue.add(
+    queue.entries.add(
         new Entry<>(
             record,
             recordBytes,
@@ -73,9 +95,34 @@ final class DeferredRecords<T> {
       RecordPosition position,
       CompletableFuture<?> load) {
     ByteBuffer keyCopy = ByteBuffer.allocate(key.remaining()).put(key).flip();
-    queuesByKey.put(keyCopy, new ArrayDeque<>(2));
+    queuesByKey.put(keyCopy, new KeyQueue<>());
     appendIfWaiting(keyCopy, record, recordBytes, position);
+    countLoad(keyCopy, load);
     awaitLoad(keyCopy, load);
+  }
+
+  /** Records that the last waiting record of {@code key} needs {@code load}. */
+  void countLoad(ByteBuffer key, CompletableFuture<?> load) {
+    KeyQueue<T> queue = Objects.requireNonNull(queuesByKey.get(key));
+    if (load.equals(queue.latestLoad)) return;
+    queue.latestLoad = load;
+    queue.loadCount++;
+    loadCount++;
+  }
+
+  /** Makes {@link #pollLoadedKey} return {@code key} again; its first record needs no load. */
+  void requeueKey(ByteBuffer key) {
+    loadedKeys.add(key);
+  }
+
+  /**
+   * Returns whether a watermark at {@code nowNanos} is left to a later one, because it would stop
+   * the input until all records are processed.
+   */
+  boolean trySkipWatermark(long nowNanos) {
+    if (!isSkippingWatermarks) skipStartNanos = nowNanos;
+    isSkippingWatermarks = !isEmpty();
+    return isSkippingWatermarks && nowNanos - skipStartNanos < MAX_SKIP_NANOS;
   }
 
   /** Makes {@link #pollLoadedKey} return {@code key} once {@code load} has completed. */
@@ -109,15 +156,20 @@ final class DeferredRecords<T> {
 
   /** Returns the first waiting record of {@code key}, or null. */
   @Nullable Entry<T> peekRecord(ByteBuffer key) {
-    Queue<Entry<T>> queue = queuesByKey.get(key);
-    return queue == null ? null : queue.peek();
+    KeyQueue<T> queue = queuesByKey.get(key);
+    return queue == null ? null : queue.entries.peek();
   }
 
   Entry<T> removeRecord(ByteBuffer key) {
-    Queue<Entry<T>> queue = Objects.requireNonNull(queuesByKey.get(key));
-    if (queue.size() == 1) queuesByKey.remove(key);
+    KeyQueue<T> queue = Objects.requireNonNull(queuesByKey.get(key));
+    Entry<T> entry = queue.entries.remove();
+    if (queue.entries.isEmpty()) queuesByKey.remove(key);
+    if (queue.loadCount > queue.entries.size()) {
+      queue.loadCount--;
+      loadCount--;
+    }
     recordCount--;
-    byteCount -= queue.element().byteCount();
-    return queue.remove();
+    byteCount -= entry.byteCount();
+    return entry;
   }
 }

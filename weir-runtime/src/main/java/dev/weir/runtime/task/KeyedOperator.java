@@ -110,21 +110,38 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   abstract void processRecords(BatchReader reader, int count);
 
   /**
-   * Processes the waiting records of one key whose load has completed, and returns false if there
+   * Starts the reads of a record that waits behind others of its key, so that the reads of all of
+   * them overlap. The key has no due callback, because it was selected after the last barrier.
+   */
+  final void prefetchWaitingRecord(BatchReader reader, int index, T record) {
+    store.selectPrefetchedKey(index);
+    setInPrefetch(true);
+    try {
+      function.prefetchState(record, this);
+    } catch (RuntimeException _) {
+      // It may rely on the effects of the earlier records. It runs again after them.
+    }
+    setInPrefetch(false);
+    latch.checkNoFailure();
+    CompletableFuture<?> load = store.takePendingLoad();
+    if (load != null) deferred.countLoad(reader.getKey(index), load);
+  }
+
+  /**
+   * Processes some waiting records of one key whose load has completed, and returns false if there
    * is no such key.
    */
   boolean processLoadedKey() {
     ByteBuffer key = deferred.pollLoadedKey();
     if (key == null) return false;
-    boolean isLoaded = true;
-    for (DeferredRecords.Entry<T> entry = deferred.peekRecord(key);
-        entry != null;
-        entry = deferred.peekRecord(key)) {
+    for (int count = 0; ; count++) {
+      DeferredRecords.Entry<T> entry = deferred.peekRecord(key);
+      if (entry == null) break;
       position.moveTo(entry.partition(), entry.offset(), entry.watermark());
       position.sequence = entry.sequence();
       store.selectKey(key.array(), key.arrayOffset(), key.limit());
       runDueCallback();
-      if (!isLoaded) {
+      if (count > 0) {
         setInPrefetch(true);
         function.prefetchState(entry.record(), this);
         setInPrefetch(false);
@@ -134,11 +151,14 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
           break;
         }
       }
+      if (count == MAX_CALLS_PER_STEP) {
+        deferred.requeueKey(key);
+        break;
+      }
       store.migrateSelectedKey();
       function.processRecord(deferred.removeRecord(key).record(), this);
       latch.checkNoFailure();
       meter.countCall();
-      isLoaded = false;
     }
     position.partition = RecordPosition.NONE;
     return true;
@@ -257,7 +277,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     position.moveTo(partition, offset, watermark);
   }
 
-  /** {@code prefetchState} runs once or twice for a record, so it may have no effect. */
+  /** {@code prefetchState} may run several times for a record, so it may have no effect. */
   final void setInPrefetch(boolean isInPrefetch) {
     this.isInPrefetch = isInPrefetch;
     store.setReadOnly(isInPrefetch);

@@ -35,7 +35,10 @@ final class KeyedRecordLoop<K, T, R> extends KeyedOperator<K, T, R> {
       reusableRecord = null;
       if (!deferred.isEmpty()
           && deferred.appendIfWaiting(
-              reader.getKey(index), record, reader.getLength(index), position)) continue;
+              reader.getKey(index), record, reader.getLength(index), position)) {
+        prefetchWaitingRecord(reader, index, record);
+        continue;
+      }
       store.selectPrefetchedKey(index);
       runDueCallback();
       setInPrefetch(true);

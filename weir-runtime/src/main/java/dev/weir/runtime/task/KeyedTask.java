@@ -150,14 +150,17 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   /**
-   * Returns whether the current watermark waits for deferred records, and a triggered barrier will
-   * replace it. Otherwise the remote reads behind each queued watermark would run in sequence.
+   * Returns whether the current watermark waits for deferred records, and a later one or a
+   * triggered barrier will replace it. Otherwise one key would stop the input of all others, and
+   * the remote reads behind each queued watermark would run in sequence.
    */
   private boolean canSkipWatermark() {
-    return phase == Phase.FIRING_TIMERS
-        && !deferred.isEmpty()
+    if (phase != Phase.FIRING_TIMERS) return false;
+    // The senders of an ordered input wait for the frontier of each watermark.
+    boolean isReplaceable = orderedInput == null && deferred.trySkipWatermark(getNanos());
+    return !deferred.isEmpty()
         && !Objects.requireNonNull(progress).isBarrier()
-        && environment.gate().isTriggered(checkpoint);
+        && (isReplaceable || environment.gate().isTriggered(checkpoint));
   }
 
   private boolean scanSavedKeys() {

@@ -1,6 +1,8 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.state.StateClock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -18,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * each of its bytes comes first. Thread-safe. Nothing ever waits for a download: a read of a
  * missing table goes to the snapshot store at once.
  *
- * <p>Invariant: unless the worker is idle, downloads spend only the credit that lookups and
- * snapshots earn with their own requests. So a refill at most doubles the load on a busy worker and
- * on the store, however many workers have an empty disk (journal/state-downloads.md).
+ * <p>Invariant: unless the worker is idle, downloads spend only the credit of the {@link
+ * RefillRate}, and the credit that lookups and snapshots earn with their own requests
+ * (journal/state-downloads.md).
  */
 public final class DownloadQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DownloadQueue.class);
@@ -34,11 +36,14 @@ public final class DownloadQueue {
    */
   static final int MIN_RANGE_BYTES = 16 * REQUEST_BYTES;
 
+  /** The credit that the rate adds while a range is slow, which limits the next range. */
+  private static final int MAX_RATE_CREDIT_BYTES = 8 * MIN_RANGE_BYTES;
+
   /** A table that has no local copy. Equal objects are the same table. */
   interface MissingTable {
     int getByteCount();
 
-    /** Returns false once the table is local, unused or too large for the free disk budget. */
+    /** Returns false once the table is local, unused or without space in the disk cache. */
     boolean canDownload();
 
     byte[] readRange(int offset, int length) throws IOException;
@@ -64,11 +69,14 @@ public final class DownloadQueue {
   }
 
   private final Executor executor;
+  private final StateClock clock;
+  private final RefillRate rate;
   private final Map<MissingTable, Download> downloads = new LinkedHashMap<>();
 
   /** Only this download holds bytes, so the queue needs the heap of one table. */
   private @Nullable Download startedDownload;
 
+  private long missingBytes;
   private long creditBytes;
   private long requestCount;
 
@@ -76,22 +84,45 @@ public final class DownloadQueue {
   private boolean isIdle;
 
   private boolean isReading;
+  private boolean isTimerSet;
 
-  public DownloadQueue(Executor executor) {
+  public DownloadQueue(Executor executor, StateClock clock) {
     this.executor = executor;
+    this.clock = clock;
+    rate = new RefillRate(clock.getNanos());
+  }
+
+  long getNanos() {
+    return clock.getNanos();
   }
 
   /** Queues the absent ones of {@code tables}, and adds {@code readCount} reads to each. */
   synchronized void addTables(List<? extends MissingTable> tables, long readCount) {
+    addRateCredit();
     for (MissingTable table : tables) {
+      if (!downloads.containsKey(table)) missingBytes += table.getByteCount();
       downloads.computeIfAbsent(table, Download::new).readCount += readCount;
     }
+    rate.setMissingBytes(missingBytes);
   }
 
   synchronized void removeTables(Predicate<MissingTable> filter) {
     downloads.keySet().removeIf(filter);
     if (startedDownload != null && filter.test(startedDownload.table)) startedDownload = null;
+    missingBytes = downloads.keySet().stream().mapToLong(MissingTable::getByteCount).sum();
+    rate.setMissingBytes(missingBytes);
     if (downloads.isEmpty()) creditBytes = 0;
+  }
+
+  /** Records the end of a lookup's request or of a snapshot that began at {@code startNanos}. */
+  synchronized void recordLatency(long startNanos) {
+    addRateCredit();
+    rate.recordLatency(clock.getNanos() - startNanos);
+  }
+
+  private void addRateCredit() {
+    long addedBytes = rate.takeBytes(clock.getNanos());
+    creditBytes = Math.max(creditBytes, Math.min(creditBytes + addedBytes, MAX_RATE_CREDIT_BYTES));
   }
 
   /** Adds the credit of one request that transferred {@code byteCount} bytes. */
@@ -136,6 +167,7 @@ public final class DownloadQueue {
   private synchronized @Nullable Range takeRange() {
     isReading = false;
     if (downloads.isEmpty()) return null;
+    addRateCredit();
     Download download =
         startedDownload != null
             ? startedDownload
@@ -146,11 +178,31 @@ public final class DownloadQueue {
     int remainingBytes = download.table.getByteCount() - download.offset;
     long affordableBytes = Math.max(1, creditBytes / MIN_RANGE_BYTES) * MIN_RANGE_BYTES;
     Range range = new Range(download, (int) Math.min(remainingBytes, affordableBytes));
-    if (range.computeCost() > creditBytes && !isIdle) return null;
+    if (range.computeCost() > creditBytes && !isIdle) {
+      setTimer(rate.computeDelay(range.computeCost() - creditBytes));
+      return null;
+    }
     creditBytes = Math.max(0, creditBytes - range.computeCost());
     startedDownload = download;
     isReading = true;
     return range;
+  }
+
+  private void setTimer(Duration delay) {
+    if (isTimerSet) return;
+    isTimerSet = true;
+    try {
+      clock.timer().accept(delay, this::handleTimer);
+    } catch (RejectedExecutionException _) {
+      // The process is shutting down.
+    }
+  }
+
+  private void handleTimer() {
+    synchronized (this) {
+      isTimerSet = false;
+    }
+    startReading();
   }
 
   private void readRanges(Range firstRange) {

@@ -111,7 +111,8 @@ final class LocalCopies {
   }
 
   /** Queues the missing tables of a snapshot, with the credit of its {@code uploadedBytes}. */
-  void recordSnapshot(List<Run> runs, long uploadedBytes) {
+  void recordSnapshot(List<Run> runs, long uploadedBytes, long startNanos) {
+    queue.recordLatency(startNanos);
     hasDiskWriteFailed = false;
     // Dense runs, which are rarely read, come last among tables without reads.
     queue.addTables(
@@ -126,14 +127,21 @@ final class LocalCopies {
         .toList();
   }
 
-  private void recordRemoteLookup(Table table) {
-    if (!canDownloadTable(table)) return;
-    queue.addTables(List.of(new MissingTable(this, table)), 1);
-    queue.recordRequest(0);
+  private Runnable recordRemoteLookup(Table table) {
+    files.countRemoteRead(table.getName());
+    if (canDownloadTable(table)) {
+      queue.addTables(List.of(new MissingTable(this, table)), 1);
+      queue.recordRequest(0);
+    }
+    long startNanos = queue.getNanos();
+    return () -> queue.recordLatency(startNanos);
   }
 
   private boolean canDownloadTable(Table table) {
-    return !hasDiskWriteFailed && isPinned(table) && reader.canDownloadTable(table);
+    return !hasDiskWriteFailed
+        && isPinned(table)
+        && (reader.canDownloadTable(table)
+            || files.canReplaceColderFiles(table.getName(), table.getByteCount()));
   }
 
   void closeCopies() {

@@ -147,6 +147,7 @@ public final class SnapshotWriter {
     private final FrozenState state;
     private final TableSizes sizes;
     private final boolean followsSavedSnapshot;
+    private final long startNanos = resources.downloadQueue().getNanos();
     private final AtomicBoolean holdsRows = new AtomicBoolean(true);
     private final SnapshotObjects objects;
     private final List<Run> writtenRuns = new ArrayList<>();
@@ -365,7 +366,7 @@ public final class SnapshotWriter {
         resources.rootCache().addRoot(spec.jobId(), state.checkpoint(), handle, wholeRoot);
       }
       publishRuns(storedRuns);
-      localCopies.recordSnapshot(storedRuns, handle.uploadedByteCount());
+      localCopies.recordSnapshot(storedRuns, handle.uploadedByteCount(), startNanos);
       return handle;
     }
 

@@ -5,13 +5,19 @@ import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.MergeCursor;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
+import dev.weir.state.table.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -29,7 +35,14 @@ final class ColdReader {
 
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
-  private record MissingEntry(int treeId, EntryKey key) {}
+  /** {@code unindexedTable} is the table whose index the lookup needs first, if there is one. */
+  private record MissingEntry(int treeId, EntryKey key, @Nullable Table unindexedTable) {
+    EntryId createId() {
+      return new EntryId(treeId, ByteBuffer.wrap(key.getBytes(), 0, key.getLength()));
+    }
+  }
+
+  private record EntryId(int treeId, ByteBuffer key) {}
 
   /** The result of a lookup; {@code valueLength} is -1 if the key has no value. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -41,6 +54,8 @@ final class ColdReader {
   private final List<MissingEntry> missingEntries = new ArrayList<>();
   private final Queue<BackgroundRead<List<LoadedEntry>>> completedLoads =
       new ConcurrentLinkedQueue<>();
+  private final Map<EntryId, CompletableFuture<?>> runningLoads = new ConcurrentHashMap<>();
+  private final Map<Table, CompletableFuture<?>> runningIndexReads = new ConcurrentHashMap<>();
   private @Nullable RunLookup lookup;
 
   ColdReader(SnapshotWriter writer, Executor executor, Executor readAheadExecutor) {
@@ -70,7 +85,7 @@ final class ColdReader {
     if (isComplete) return result;
     EntryKey copy = new EntryKey();
     copy.copyFrom(key);
-    missingEntries.add(new MissingEntry(treeId, copy));
+    missingEntries.add(new MissingEntry(treeId, copy, result.getUnindexedTable()));
     return null;
   }
 
@@ -108,9 +123,39 @@ final class ColdReader {
   }
 
   /**
-   * Returns a future that completes once {@link #pollLoadedEntries} has the result of {@code load}.
+   * Like {@link #loadMissingEntries}, but the future completes once {@link #pollLoadedEntries} has
+   * the result. A lookup that an earlier call has started is not repeated, and if all lookups
+   * belong to one earlier call, the future is that call's.
    */
-  CompletableFuture<?> retainResult(BackgroundRead<List<LoadedEntry>> load) {
+  @Nullable CompletableFuture<?> loadAndRetainEntries() {
+    if (missingEntries.isEmpty()) return null;
+    Set<CompletableFuture<?>> loads = new LinkedHashSet<>();
+    missingEntries.removeIf(
+        entry -> {
+          CompletableFuture<?> running = runningLoads.get(entry.createId());
+          if (running != null) loads.add(running);
+          return running != null;
+        });
+    List<EntryId> ids = missingEntries.stream().map(MissingEntry::createId).toList();
+    BackgroundRead<List<LoadedEntry>> read = loadMissingEntries();
+    if (read != null) {
+      CompletableFuture<?> load = new CompletableFuture<>();
+      ids.forEach(id -> runningLoads.put(id, load));
+      var _ =
+          retainResult(read)
+              .whenComplete(
+                  (_, _) -> {
+                    ids.forEach(runningLoads::remove);
+                    load.complete(null);
+                  });
+      loads.add(load);
+    }
+    return loads.size() == 1
+        ? loads.iterator().next()
+        : CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> retainResult(BackgroundRead<List<LoadedEntry>> load) {
     return load.future()
         .thenAccept(
             entries -> {
@@ -131,19 +176,45 @@ final class ColdReader {
     List<CompletableFuture<List<LoadedEntry>>> jobs =
         missingEntries.stream()
             .gather(Gatherers.windowFixed(Math.ceilDiv(missingEntries.size(), MAX_JOBS_PER_LOAD)))
-            .map(entries -> readInBackground(() -> entries.stream().map(this::loadEntry).toList()))
-            .map(BackgroundRead::future)
+            .map(this::startJob)
             .toList();
     missingEntries.clear();
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList());
   }
 
+  private CompletableFuture<List<LoadedEntry>> startJob(List<MissingEntry> entries) {
+    Table table = entries.getFirst().unindexedTable();
+    Supplier<List<LoadedEntry>> job = () -> entries.stream().map(this::loadEntry).toList();
+    return table == null
+        ? CompletableFuture.supplyAsync(job, executor)
+        : loadIndex(table).thenApplyAsync(_ -> job.get(), executor);
+  }
+
+  /** Reads an index once for all lookups that need it. The future never fails. */
+  private CompletableFuture<?> loadIndex(Table table) {
+    CompletableFuture<?> read = new CompletableFuture<>();
+    CompletableFuture<?> running = runningIndexReads.putIfAbsent(table, read);
+    if (running != null) return running;
+    executor.execute(
+        () -> {
+          try {
+            writer.getReader().cacheIndex(table);
+          } catch (IOException | RuntimeException _) {
+            // Each lookup repeats the read, and reports its failure.
+          } finally {
+            runningIndexReads.remove(table);
+            read.complete(null);
+          }
+        });
+    return read;
+  }
+
   /** Looks up the keys of {@code marks} in parallel, and blocks for remote reads. */
   void loadEntries(int treeId, List<EvictedMarks.Mark> marks, Consumer<LoadedEntry> action) {
     List<ReadAhead.SizedRead<LoadedEntry>> reads = new ArrayList<>();
     for (EvictedMarks.Mark mark : marks) {
-      MissingEntry entry = new MissingEntry(treeId, mark.key());
+      MissingEntry entry = new MissingEntry(treeId, mark.key(), null);
       reads.add(new ReadAhead.SizedRead<>(mark.rowBytes(), () -> loadEntry(entry)));
     }
     var results = new ReadAhead<>(reads, MAX_READ_AHEAD_BYTES, readAheadExecutor);

@@ -302,8 +302,7 @@ public final class TieredStore implements KeyedStore {
   @Override
   public @Nullable CompletableFuture<?> takePendingLoad() {
     selection.prefetchRow();
-    BackgroundRead<List<ColdReader.LoadedEntry>> load = coldReader.loadMissingEntries();
-    return load == null ? null : coldReader.retainResult(load);
+    return coldReader.loadAndRetainEntries();
   }
 
   @Override

@@ -17,11 +17,19 @@ final class CachedFile {
 
   final Path path;
   final long byteCount;
+
+  /** The recent reads; guarded by the {@link DiskCache}. */
+  double readCount;
+
   private @Nullable RandomAccessFile handle;
 
   CachedFile(Path path, long byteCount) {
     this.path = path;
     this.byteCount = byteCount;
+  }
+
+  double computeReadsPerByte() {
+    return readCount / (double) Math.max(1, byteCount);
   }
 
   /** Reads a range, and returns whether that opened a handle. */

@@ -14,11 +14,14 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -34,13 +37,22 @@ import org.slf4j.LoggerFactory;
  * So files are not synced, and a local failure only causes a remote read.
  *
  * <p>Open stores pin the names that they use. An unpinned file survives a recovery, and is deleted
- * once the job has saved another checkpoint or the budget is full.
+ * once the job has saved another checkpoint or the budget is full. After those, a full cache evicts
+ * the files with the fewest recent reads for each byte.
  */
 public final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
   private static final String JOB_DIRECTORY_PREFIX = "job-";
   private static final int MAX_OPEN_FILE_COUNT = 256;
   private static final int WRITE_BYTES = 256 << 10;
+
+  /** All read counts are halved after this many reads for each pinned name. */
+  private static final int READS_PER_HALVING = 16;
+
+  private static final int MIN_READS_PER_HALVING = 1024;
+
+  /** Fewer reads, or fewer than one for each MiB, are not worth an eviction and a download. */
+  private static final int MIN_REPLACING_READ_COUNT = 8;
 
   private record FileKey(String jobDirectoryName, String fileName) {}
 
@@ -55,6 +67,11 @@ public final class DiskCache {
   private final Set<FileKey> filesBeingWritten = new LinkedHashSet<>();
   private final SequencedSet<CachedFile> openFiles = new LinkedHashSet<>();
   private final AtomicBoolean isWriteFailing = new AtomicBoolean();
+
+  /** The recent reads of tables that have no file. */
+  private final Map<FileKey, Double> remoteReadCounts = new HashMap<>();
+
+  private int readsSinceHalving;
   private long usedBytes;
   private long unpinnedBytes;
 
@@ -117,11 +134,28 @@ public final class DiskCache {
   private synchronized List<CachedFile> evictFiles() {
     List<CachedFile> evictedFiles = new ArrayList<>();
     while (usedBytes > limitBytes && !files.isEmpty()) {
-      FileKey key =
-          unpinnedFiles.isEmpty() ? files.firstEntry().getKey() : unpinnedFiles.getFirst();
+      FileKey key = unpinnedFiles.isEmpty() ? findColdestFile() : unpinnedFiles.getFirst();
       evictedFiles.addAll(removeFiles(List.of(key)));
     }
     return evictedFiles;
+  }
+
+  /** Of equal files, it returns the least recently used. */
+  private FileKey findColdestFile() {
+    return Collections.min(
+            files.entrySet(),
+            Comparator.comparingDouble(entry -> entry.getValue().computeReadsPerByte()))
+        .getKey();
+  }
+
+  /** Ages the read counts by one read. */
+  private void ageReadCounts() {
+    if (++readsSinceHalving < Math.max(MIN_READS_PER_HALVING, READS_PER_HALVING * pinCounts.size()))
+      return;
+    readsSinceHalving = 0;
+    files.values().forEach(file -> file.readCount /= 2);
+    remoteReadCounts.values().removeIf(count -> count < 1);
+    remoteReadCounts.replaceAll((_, count) -> count / 2);
   }
 
   private synchronized void releaseBytes(long byteCount) {
@@ -170,6 +204,37 @@ public final class DiskCache {
       }
     }
 
+    /** Counts a read of a table that has no file. */
+    public void countRemoteRead(String objectName) {
+      if (directory == null) return;
+      FileKey key = createKey(objectName);
+      synchronized (DiskCache.this) {
+        remoteReadCounts.merge(key, 1.0, Double::sum);
+        ageReadCounts();
+      }
+    }
+
+    /**
+     * Returns whether a missing table fits once files with less than half its reads for each byte
+     * are evicted. With that margin, tables that are read equally often do not replace each other.
+     */
+    public boolean canReplaceColderFiles(String objectName, long byteCount) {
+      FileKey key = createKey(objectName);
+      synchronized (DiskCache.this) {
+        double excessCount =
+            remoteReadCounts.getOrDefault(key, 0.0)
+                - (double) Math.max(MIN_REPLACING_READ_COUNT, byteCount >> 20);
+        if (excessCount <= 0 || files.containsKey(key)) return false;
+        double maxReadsPerByte = excessCount / 2 / (double) byteCount;
+        long freeBytes = limitBytes - usedBytes;
+        for (CachedFile file : files.values()) {
+          if (file.computeReadsPerByte() < maxReadsPerByte) freeBytes += file.byteCount;
+          if (freeBytes >= byteCount) return true;
+        }
+        return false;
+      }
+    }
+
     /** Reads a range to the start of {@code target}, and returns false if it is unavailable. */
     boolean readRange(String objectName, long offset, byte[] target, int length) {
       if (directory == null) return false;
@@ -177,8 +242,10 @@ public final class DiskCache {
       CachedFile file;
       synchronized (DiskCache.this) {
         file = files.get(key);
+        if (file == null) return false;
+        file.readCount++;
+        ageReadCounts();
       }
-      if (file == null) return false;
       try {
         if (file.readRange(offset, target, length)) registerHandle(key, file);
         return true;
@@ -230,6 +297,9 @@ public final class DiskCache {
         synchronized (DiskCache.this) {
           filesBeingWritten.remove(key);
           if (isWritten) {
+            // The write counts as a read, so that a new file outlives older ones without reads.
+            file.readCount = 1 + Objects.requireNonNullElse(remoteReadCounts.remove(key), 0.0);
+            ageReadCounts();
             addFile(key, file);
           } else {
             usedBytes -= length;

@@ -18,6 +18,15 @@ public final class TableReader {
   /** The most bytes of blocks that {@link #verifyRemoteTable} holds at a time. */
   public static final int MAX_VERIFIED_RANGE_BYTES = 4 << 20;
 
+  /** Observes the remote reads of lookups, but not those of scans. */
+  @FunctionalInterface
+  public interface LookupListener {
+    LookupListener NONE = _ -> () -> {};
+
+    /** Precedes a read of {@code table}, and returns the action that follows the read. */
+    Runnable beginRead(Table table);
+  }
+
   private interface RangeSource {
     byte[] getRange(String objectName, long offset, int length) throws IOException;
   }
@@ -29,15 +38,14 @@ public final class TableReader {
   private final RangeSource objects;
   private final DiskCache.JobFiles files;
   private final TableCache cache;
-  private final Consumer<Table> remoteLookupListener;
+  private final LookupListener remoteLookupListener;
   private Consumer<Table> lossListener = _ -> {};
 
-  /** {@code remoteLookupListener} gets the table of each remote read of a lookup, not of a scan. */
   public TableReader(
       ObjectStore objects,
       DiskCache.JobFiles files,
       TableCache cache,
-      Consumer<Table> remoteLookupListener) {
+      LookupListener remoteLookupListener) {
     this((RangeSource) objects::getRange, files, cache, remoteLookupListener);
   }
 
@@ -45,7 +53,7 @@ public final class TableReader {
       RangeSource objects,
       DiskCache.JobFiles files,
       TableCache cache,
-      Consumer<Table> remoteLookupListener) {
+      LookupListener remoteLookupListener) {
     this.objects = objects;
     this.files = files;
     this.cache = cache;
@@ -60,7 +68,7 @@ public final class TableReader {
   /** Returns a reader that always reads the snapshot store. */
   public static TableReader createUncachedReader(ObjectStore objects) {
     return new TableReader(
-        objects, new DiskCache(null, 0).getJobFiles(""), new TableCache(0), _ -> {});
+        objects, new DiskCache(null, 0).getJobFiles(""), new TableCache(0), LookupListener.NONE);
   }
 
   /** Returns the index and caches it; returns null instead of a forbidden remote read. */
@@ -72,11 +80,17 @@ public final class TableReader {
     }
     index = readLocalIndex(table);
     if (index == null && readsRemotely) {
-      remoteLookupListener.accept(table.wholeTable);
+      Runnable endAction = remoteLookupListener.beginRead(table.wholeTable);
       index = readRemoteIndex(table);
+      endAction.run();
     }
     if (index != null) cache.addIndex(table, index);
     return index;
+  }
+
+  /** Reads the index of a table or section into the cache, for the lookups that wait for it. */
+  public void cacheIndex(Table table) throws IOException {
+    var _ = findCachedIndex(table, /* readsRemotely= */ true);
   }
 
   TableIndex readIndex(Table table) throws IOException {
@@ -132,8 +146,9 @@ public final class TableReader {
       throws IOException {
     byte[] bytes = cache.findBlock(table, block);
     if (bytes == null && readsRemotely) {
-      remoteLookupListener.accept(table.wholeTable);
+      Runnable endAction = remoteLookupListener.beginRead(table.wholeTable);
       bytes = readRemoteBlocks(table, index, block, block + 1);
+      endAction.run();
       cache.addBlock(table, block, bytes);
     }
     return bytes;
@@ -254,7 +269,7 @@ public final class TableReader {
           int start = Math.toIntExact(offset - range.offset());
           return length == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, start + length);
         };
-    TableReader reader = new TableReader(copy, files, cache, _ -> {});
+    TableReader reader = new TableReader(copy, files, cache, LookupListener.NONE);
     for (Table table : tables) {
       if (canDownloadTable(table)) {
         files.writeFile(

@@ -4,6 +4,7 @@ import static dev.weir.state.snapshot.DownloadQueue.MIN_RANGE_BYTES;
 import static dev.weir.state.snapshot.DownloadQueue.REQUEST_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.state.StateClock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class DownloadQueueTest {
-  private final DownloadQueue queue = new DownloadQueue(Runnable::run);
+  private final DownloadQueue queue = new DownloadQueue(Runnable::run, StateClock.STOPPED);
   private final List<TestTable> copiedTables = new ArrayList<>();
   private long readBytes;
 

@@ -19,7 +19,8 @@ class TableReaderTest {
     Table table =
         new Table(new TableLocation("table", 0), 10, 0, 0, 0, 0, new EntryKey(), new EntryKey());
     DiskCache.JobFiles files = new DiskCache(cacheDirectory, 100).getJobFiles("job");
-    TableReader reader = new TableReader(objects, files, new TableCache(0), _ -> {});
+    TableReader reader =
+        new TableReader(objects, files, new TableCache(0), TableReader.LookupListener.NONE);
 
     TableReader downloadedReader =
         reader.downloadRange(TableRange.coverTable(table), List.of(table));

@@ -4,6 +4,7 @@ import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
+import dev.weir.state.WarmedTables;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -56,6 +57,11 @@ final class OwningStateBackend implements StateBackend {
   @Override
   public void rehearseRestore(StoreSpec spec) throws IOException {
     backend.rehearseRestore(spec);
+  }
+
+  @Override
+  public WarmedTables warmTables(StoreSpec spec, long maxHistoryBytes) throws IOException {
+    return backend.warmTables(spec, maxHistoryBytes);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
+import dev.weir.state.StateClock;
 import dev.weir.state.StateSettings;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
@@ -332,7 +333,9 @@ public final class SimulatedCluster implements AutoCloseable {
             new TieredStateBackend(
                 stateSettings,
                 process.getBlockingExecutor(),
-                /* restoreExecutor= */ Runnable::run));
+                /* restoreExecutor= */ Runnable::run,
+                new StateClock(
+                    platform.scheduler()::getNanos, platform.scheduler()::scheduleAction)));
     stateBackends.add(backend);
     node.stateBackend = backend;
     WorkerSettings workerSettings =
