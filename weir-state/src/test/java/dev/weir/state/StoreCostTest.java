@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -323,7 +322,7 @@ class StoreCostTest {
   }
 
   @Test
-  void evictsNoTableToDownloadAnother() throws IOException {
+  void evictsNoTableToDownloadAnotherThatIsReadAsOften() throws IOException {
     try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 3 * MIB)) {
       TestTask task = restoreHistoryOnEmptyDisk(stores);
       readHistory(stores, task, 1, 200);
@@ -348,17 +347,66 @@ class StoreCostTest {
   void limitsConcurrentRemoteLookups() throws IOException {
     try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
       TestTask task = restoreHistoryOnEmptyDisk(stores);
-      List<CompletableFuture<?>> loads = new ArrayList<>();
-      for (long key = 0; key < 1000; key++) {
-        task.selectKey(key);
-        task.history().prefetchValue(1);
-        loads.add(Objects.requireNonNull(task.store().takePendingLoad()));
-      }
+      readHistory(stores, task, 1, 1); // Lookups that need one index wait for a single job.
+      List<CompletableFuture<?>> loads = prefetchHistory(task, 1000);
       assertThat(stores.getBackgroundJobCount()).isBetween(100, 200);
 
       stores.runBackgroundJobs();
       assertThat(loads).allSatisfy(load -> assertThat(load).isCompleted());
     }
+  }
+
+  @Test
+  void sharesReadsOfOneIndexAndOfOneEntry() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      List<CompletableFuture<?>> loads = prefetchHistory(task, 10);
+
+      assertThat(prefetchHistory(task, 10)).hasSize(10).isEqualTo(loads);
+      assertThat(stores.getBackgroundJobCount()).isOne();
+      stores.runBackgroundJobs();
+      assertThat(readHistory(stores, task, 1, 10)).isZero();
+    }
+  }
+
+  @Test
+  void replacesTableThatIsReadFarLess() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 3 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      readHistory(stores, task, 1, 60);
+      long firstTableBytes = measureCache();
+      assertThat(firstTableBytes).isGreaterThan(MIB);
+
+      assertThat(readHistory(stores, task, 2, 5000)).isLessThan(300);
+      assertThat(readHistory(stores, task, 1, 100)).as("reads of the evicted table").isPositive();
+      assertThat(readHistory(stores, task, 2, 5000)).isZero();
+    }
+  }
+
+  @Test
+  void warmsOnlyLatestHistoryAndNoTableTwice() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      try (WarmedTables _ = stores.warmTables(3 * MIB)) {
+        stores.objects.readCount.set(0);
+        stores.warmTables(3 * MIB).close();
+        assertThat(stores.objects.readCount).hasValue(0);
+        assertThat(readHistory(stores, task, 2, 500)).isZero();
+        assertThat(readHistory(stores, task, 1, 2)).isPositive();
+      }
+    }
+  }
+
+  /** Returns the loads of those of {@code keyCount} keys whose value of time 1 needs one. */
+  private static List<CompletableFuture<?>> prefetchHistory(TestTask task, int keyCount) {
+    List<CompletableFuture<?>> loads = new ArrayList<>();
+    for (long key = 0; key < keyCount; key++) {
+      task.selectKey(key);
+      task.history().prefetchValue(1);
+      CompletableFuture<?> load = task.store().takePendingLoad();
+      if (load != null) loads.add(load);
+    }
+    return loads;
   }
 
   /** Restores the times 1 and 2, each a table of about 2 MiB. */

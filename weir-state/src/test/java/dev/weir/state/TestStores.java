@@ -45,16 +45,22 @@ final class TestStores implements AutoCloseable {
   }
 
   void rehearseRestore() throws IOException {
-    KeyGroupRange range = KeyGroups.getRange(0, 1);
-    backend.rehearseRestore(
-        new StoreSpec(
-            "job",
-            objects,
-            "sample",
-            range,
-            new ObjectNames.Namer(stores.size(), "nonce"),
-            checkpoint + 1,
-            savedHandles));
+    backend.rehearseRestore(createSampleSpec());
+  }
+
+  WarmedTables warmTables(long maxHistoryBytes) throws IOException {
+    return backend.warmTables(createSampleSpec(), maxHistoryBytes);
+  }
+
+  private StoreSpec createSampleSpec() {
+    return new StoreSpec(
+        "job",
+        objects,
+        "sample",
+        KeyGroups.getRange(0, 1),
+        new ObjectNames.Namer(stores.size(), "nonce"),
+        checkpoint + 1,
+        savedHandles);
   }
 
   TestTask restoreTask() throws IOException {

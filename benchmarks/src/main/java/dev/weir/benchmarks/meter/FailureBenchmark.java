@@ -40,7 +40,7 @@ import picocli.CommandLine.Option;
     description = "Hold a live load on a cluster with MinIO, and lose a worker just before a save.")
 final class FailureBenchmark extends PacedScenario {
   static final String JOB_NAME = "meter";
-  private static final String IMPORT_NAME = "history";
+  static final String IMPORT_NAME = "history";
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration DOWNLOAD_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -234,7 +234,7 @@ final class FailureBenchmark extends PacedScenario {
   }
 
   /** Passes only those of {@code jobFlags} on which the import depends. */
-  private static void importHistory(
+  static void importHistory(
       Testbed testbed, String snapshots, History history, List<String> jobFlags, Report report)
       throws IOException, InterruptedException {
     List<String> arguments =
@@ -260,7 +260,7 @@ final class FailureBenchmark extends PacedScenario {
    * Waits until the workers' disks hold the state, as in a job that has run for days, or have not
    * grown for longer than a worker delays its background downloads.
    */
-  private static void awaitLocalCopies(EngineCluster cluster, Report report)
+  static void awaitLocalCopies(EngineCluster cluster, Report report)
       throws IOException, InterruptedException {
     long stateBytes = cluster.getClient().getJob(JOB_NAME).checkpoints().getLast().stateByteCount();
     long startNanos = System.nanoTime();

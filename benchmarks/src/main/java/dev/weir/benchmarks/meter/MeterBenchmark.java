@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       LiveBenchmark.class,
       FailureBenchmark.class,
       HeadroomBenchmark.class,
+      StormBenchmark.class,
       OrderBenchmark.class,
       PathBenchmark.class
     },

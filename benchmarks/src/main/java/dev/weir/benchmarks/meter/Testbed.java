@@ -1,19 +1,23 @@
 package dev.weir.benchmarks.meter;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.benchmarks.alignment.LinkProxy;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.MinioServer;
 import dev.weir.servers.PostgresServer;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -169,6 +173,16 @@ final class Testbed implements AutoCloseable {
     CoreLayout.pinProcess(minio.getProcess().getPid(), cores.servers());
     environment.putAll(minio.getClientEnvironment());
     return "s3://" + MinioServer.BUCKET + "/snapshots";
+  }
+
+  /** Adds {@code latency} to each request that a later process sends to MinIO. */
+  void delayMinio(Duration latency) throws IOException {
+    int port = URI.create(Objects.requireNonNull(environment.get("AWS_ENDPOINT_URL"))).getPort();
+    LinkProxy proxy = new LinkProxy();
+    addResource(proxy);
+    proxy.setDelay(latency.dividedBy(2));
+    proxy.forwardPort(port);
+    environment.put("AWS_ENDPOINT_URL", "http://%s:%d".formatted(LinkProxy.HOST, port));
   }
 
   /** Starts PostgreSQL, and gives its password to all later commands. */

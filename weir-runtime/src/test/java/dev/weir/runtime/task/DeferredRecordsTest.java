@@ -71,6 +71,36 @@ class DeferredRecordsTest {
   }
 
   @Example
+  void limitsLoadsButNotRecordsThatShareThem() {
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(() -> {});
+    ByteBuffer key = ByteBuffer.allocate(1);
+    CompletableFuture<?> load = new CompletableFuture<>();
+    deferred.deferRecord(key.slice(), 0, 1, new RecordPosition(), load);
+    for (int record = 1; !deferred.isFull(); record++) {
+      if (record % 10 == 0) load = new CompletableFuture<>();
+      deferred.appendIfWaiting(key, record, 1, new RecordPosition());
+      deferred.countLoad(key, load);
+    }
+    assertThat(deferred.getRecordCount()).isEqualTo(2047 * 10 + 1);
+    while (!deferred.isEmpty()) deferred.removeRecord(key);
+    assertThat(deferred.isFull()).isFalse();
+  }
+
+  @Example
+  void skipsWatermarksForOneSecondWhileRecordsWait() {
+    DeferredRecords<Integer> deferred = new DeferredRecords<>(() -> {});
+    ByteBuffer key = ByteBuffer.allocate(1);
+    for (long startNanos : new long[] {0, 5_000_000_000L}) {
+      assertThat(deferred.trySkipWatermark(startNanos)).isFalse();
+      deferred.deferRecord(key.slice(), 0, 1, new RecordPosition(), new CompletableFuture<>());
+      assertThat(deferred.trySkipWatermark(startNanos)).isTrue();
+      assertThat(deferred.trySkipWatermark(startNanos + 999_999_999)).isTrue();
+      assertThat(deferred.trySkipWatermark(startNanos + 1_000_000_000)).isFalse();
+      deferred.removeRecord(key);
+    }
+  }
+
+  @Example
   void holdsTimersUntilTheirLoadEnds() {
     AtomicInteger wakeUpCount = new AtomicInteger();
     DeferredRecords<Integer> deferred = new DeferredRecords<>(wakeUpCount::incrementAndGet);

@@ -6,14 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.state.StateClock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DownloadQueueTest {
-  private final DownloadQueue queue = new DownloadQueue(Runnable::run, StateClock.STOPPED);
+  private final NavigableMap<Long, Runnable> timers = new TreeMap<>();
+  private long nowNanos;
+  private final DownloadQueue queue =
+      new DownloadQueue(
+          Runnable::run,
+          new StateClock(
+              () -> nowNanos, (delay, action) -> timers.put(nowNanos + delay.toNanos(), action)));
   private final List<TestTable> copiedTables = new ArrayList<>();
   private long readBytes;
 
@@ -22,8 +32,12 @@ class DownloadQueueTest {
     boolean isUsed = true;
     boolean isReadable = true;
 
+    TestTable(byte[] content) {
+      this.content = content;
+    }
+
     TestTable(int byteCount) {
-      content = new byte[byteCount];
+      this(new byte[byteCount]);
       new SplittableRandom(byteCount).nextBytes(content);
     }
 
@@ -63,6 +77,36 @@ class DownloadQueueTest {
           .isBetween(requestCount * REQUEST_BYTES - MIN_RANGE_BYTES, requestCount * REQUEST_BYTES);
     }
     assertThat(copiedTables).containsExactly(table);
+  }
+
+  @Test
+  void refillsWithoutRequestsAtRateOfMissingBytes() {
+    assertThat(countRefillSeconds(Duration.ofMillis(20))).isBetween(295, 305);
+  }
+
+  @Test
+  void yieldsToSlowRequestsDownToGuaranteedRate() {
+    assertThat(countRefillSeconds(Duration.ofMillis(350))).isBetween(500, 560);
+    assertThat(countRefillSeconds(Duration.ofSeconds(30))).isBetween(2390, 2410);
+  }
+
+  /** Refills 600 MiB while one request ends in each second. */
+  private int countRefillSeconds(Duration latency) {
+    copiedTables.clear();
+    byte[] content = new byte[2 * MIN_RANGE_BYTES];
+    queue.addTables(Stream.generate(() -> new TestTable(content)).limit(300).toList(), 0);
+    queue.recordRequest(0);
+    int seconds = 0;
+    for (; copiedTables.size() < 300 && seconds < 10_000; seconds++) {
+      queue.recordLatency(nowNanos - latency.toNanos());
+      long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
+      while (!timers.isEmpty() && timers.firstKey() <= endNanos) {
+        nowNanos = timers.firstKey();
+        timers.pollFirstEntry().getValue().run();
+      }
+      nowNanos = endNanos;
+    }
+    return seconds;
   }
 
   @Test

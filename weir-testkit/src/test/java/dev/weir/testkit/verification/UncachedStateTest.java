@@ -8,6 +8,8 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
@@ -26,18 +28,25 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A restarted worker without a disk cache gets a burst of records for keys that it has evicted. */
 final class UncachedStateTest {
   private static final int KEY_COUNT = 10_000;
+  private static final int BACKLOG_COUNT = 6000;
 
   private final EventLoop loop = new EventLoop(1, false);
   private long processedCount;
   private long triggerNanos;
   private long maxCheckpointNanos;
   private long burstNanos;
+  private long overtakingCount;
+  private Function<StateRegistry, KeyedFunction<Long, Long, Long>> functionFactory =
+      registry -> new ValueFunction(registry.declareValueState("value", Codecs.BYTES));
+  private ToLongFunction<Long> keyFunction = offset -> offset % KEY_COUNT;
 
   /** The reads of the whole burst take 200 s. */
   @Test
@@ -62,6 +71,26 @@ final class UncachedStateTest {
 
     assertThat(Duration.ofNanos(burstNanos)).isLessThan(Duration.ofSeconds(60));
     assertThat(Duration.ofNanos(maxCheckpointNanos)).isLessThan(Duration.ofMillis(7500));
+  }
+
+  /** In sequence, the reads of the backlog take 30 s. */
+  @Test
+  void overlapsReadsOfOneKeyAndProcessesOtherKeysMeanwhile() {
+    functionFactory = HistoryFunction::new;
+    keyFunction =
+        offset ->
+            isInBacklog(offset)
+                ? HistoryFunction.BACKLOG_KEY
+                : offset < KEY_COUNT ? offset % 100 : -1;
+    runBurst(store -> store.setReadDelay("worker0", Duration.ofMillis(300)));
+    System.out.println("BURST " + burstNanos + " " + overtakingCount + " " + maxCheckpointNanos);
+
+    assertThat(Duration.ofNanos(burstNanos)).isLessThan(Duration.ofSeconds(5));
+    assertThat(overtakingCount).isPositive();
+  }
+
+  private static boolean isInBacklog(long offset) {
+    return offset >= KEY_COUNT && offset < KEY_COUNT + BACKLOG_COUNT;
   }
 
   private void runBurst(Consumer<RemoteService> storeFault) {
@@ -121,12 +150,56 @@ final class UncachedStateTest {
     Pipeline pipeline = new Pipeline(sink);
     pipeline
         .readSource("input", source, EventTime.fromClock((Long offset) -> offset, Duration.ZERO))
-        .partitionByLongKey(offset -> offset % KEY_COUNT, Codecs.LONG)
-        .applyFunction(
-            "values",
-            registry -> new ValueFunction(registry.declareValueState("value", Codecs.BYTES)))
+        .partitionByLongKey(keyFunction::applyAsLong, Codecs.LONG)
+        .applyFunction("values", functionFactory::apply)
         .writeAppends("offsets", new RowFormat<Long>().withLong("offset", offset -> offset));
     return pipeline;
+  }
+
+  private static byte[] createValue(long seed, int length) {
+    byte[] value = new byte[length];
+    new SplittableRandom(seed).nextBytes(value);
+    return value;
+  }
+
+  /** Writes 100 times of 100 keys. Then one key reads each of its times for 60 records. */
+  private final class HistoryFunction implements KeyedFunction<Long, Long, Long> {
+    static final long BACKLOG_KEY = 7;
+
+    private final TimeMapState<byte[]> history;
+    private final ValueState<Long> backlogCount;
+    private boolean isBacklogComplete;
+
+    HistoryFunction(StateRegistry registry) {
+      history = registry.declareTimeMapState("history", Codecs.BYTES, Duration.ofDays(1));
+      backlogCount = registry.declareValueState("count", Codecs.LONG);
+    }
+
+    @Override
+    public void prefetchState(Long offset, KeyedContext<Long, Long> context) {
+      if (!isInBacklog(offset)) return;
+      history.prefetchValue((offset - KEY_COUNT) / 60);
+      if (backlogCount.getValueOrDefault(0L) != offset - KEY_COUNT)
+        throw new IllegalStateException("An earlier record is not processed");
+    }
+
+    @Override
+    public void processRecord(Long offset, KeyedContext<Long, Long> context) {
+      if (offset < KEY_COUNT) {
+        history.putValue(offset / 100, createValue(offset, 200));
+      } else if (isInBacklog(offset)) {
+        long index = offset - KEY_COUNT;
+        assertThat(backlogCount.getValueOrDefault(0L)).isEqualTo(index);
+        assertThat(history.getValue(index / 60))
+            .isEqualTo(createValue(index / 60 * 100 + BACKLOG_KEY, 200));
+        backlogCount.setValue(index + 1);
+        isBacklogComplete = index + 1 == BACKLOG_COUNT;
+      } else if (!isBacklogComplete) {
+        overtakingCount++;
+      }
+      processedCount++;
+      context.emitRecord(offset);
+    }
   }
 
   private final class ValueFunction implements KeyedFunction<Long, Long, Long> {
@@ -138,8 +211,7 @@ final class UncachedStateTest {
 
     @Override
     public void processRecord(Long offset, KeyedContext<Long, Long> context) {
-      byte[] value = new byte[1000];
-      new SplittableRandom(context.getKey()).nextBytes(value);
+      byte[] value = createValue(context.getKey(), 1000);
       if (offset < KEY_COUNT) state.setValue(value);
       else assertThat(state.getValue()).isEqualTo(value);
       processedCount++;
