@@ -370,6 +370,21 @@ class StoreCostTest {
   }
 
   @Test
+  void discardsLoadedHistoryThatNextSnapshotChanged() throws IOException {
+    try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 64 * MIB)) {
+      TestTask task = restoreHistoryOnEmptyDisk(stores);
+      assertThat(prefetchHistory(task, 1)).hasSize(1);
+      stores.runBackgroundJobs();
+      task.history().putValue(1, createValue(99));
+      stores.takeCheckpoint();
+      task.store().reclaimMemory();
+
+      task.selectKey(0);
+      assertThat(task.history().getValue(1)).isEqualTo(createValue(99));
+    }
+  }
+
+  @Test
   void replacesTableThatIsReadFarLess() throws IOException {
     try (TestStores stores = new TestStores(cacheDirectory, 256 * MIB, 3 * MIB)) {
       TestTask task = restoreHistoryOnEmptyDisk(stores);

@@ -1,5 +1,6 @@
 package dev.weir.state.store;
 
+import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SnapshotWriter;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.MergeCursor;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -164,12 +164,31 @@ final class ColdReader {
             });
   }
 
-  /** Returns the next retained result, which is empty if it is stale, or null if there is none. */
+  /** Returns the current entries of the next retained result, or null if there is none. */
   @Nullable List<LoadedEntry> pollLoadedEntries() {
     BackgroundRead<List<LoadedEntry>> load = completedLoads.poll();
-    return load == null
-        ? null
-        : Objects.requireNonNullElse(load.findResult(getDurableSequence()), List.of());
+    if (load == null) return null;
+    RunSet runs = writer.getRunSet();
+    List<LoadedEntry> entries = load.future().resultNow();
+    if (runs.getSequence() == load.sequence()) return entries;
+    // The records of a backlog would otherwise repeat their reads in sequence.
+    return runs.getSequence() == load.sequence() + 1
+        ? entries.stream().filter(entry -> isUnchangedHistory(entry, runs)).toList()
+        : List.of();
+  }
+
+  /**
+   * Returns whether {@code entry} is in a time map, and not in the last snapshot of {@code runs}.
+   */
+  private boolean isUnchangedHistory(LoadedEntry entry, RunSet runs) {
+    if (entry.treeId() == Run.KEY_TREE) return false;
+    List<Run> newRuns =
+        runs.getRuns(entry.treeId()).stream()
+            .takeWhile(run -> run.getMaxSequence() == runs.getSequence())
+            .toList();
+    RunLookup result = new RunLookup(writer.getReader());
+    return readWithRetry(() -> result.findEntry(newRuns, entry.key(), /* readsRemotely= */ false))
+        && !result.hasEntry();
   }
 
   private CompletableFuture<List<LoadedEntry>> startLookups() {

@@ -71,6 +71,11 @@ public final class RunLookup {
     return unindexedTable;
   }
 
+  /** Returns whether the key has a value or a tombstone. */
+  public boolean hasEntry() {
+    return sequence > 0;
+  }
+
   /** Returns an array that starts with the value. */
   public byte[] getValue() {
     return value.getArray();

@@ -83,7 +83,6 @@ final class UncachedStateTest {
                 ? HistoryFunction.BACKLOG_KEY
                 : offset < KEY_COUNT ? offset % 100 : -1;
     runBurst(store -> store.setReadDelay("worker0", Duration.ofMillis(300)));
-    System.out.println("BURST " + burstNanos + " " + overtakingCount + " " + maxCheckpointNanos);
 
     assertThat(Duration.ofNanos(burstNanos)).isLessThan(Duration.ofSeconds(5));
     assertThat(overtakingCount).isPositive();
