@@ -102,9 +102,10 @@ final class DeferredRecords<T> {
   }
 
   /** Records that the last waiting record of {@code key} needs {@code load}. */
+  @SuppressWarnings("ReferenceEquality")
   void countLoad(ByteBuffer key, CompletableFuture<?> load) {
     KeyQueue<T> queue = Objects.requireNonNull(queuesByKey.get(key));
-    if (load.equals(queue.latestLoad)) return;
+    if (load == queue.latestLoad) return;
     queue.latestLoad = load;
     queue.loadCount++;
     loadCount++;

@@ -11,11 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -127,9 +125,10 @@ final class ColdReader {
    * the result. A lookup that an earlier call has started is not repeated, and if all lookups
    * belong to one earlier call, the future is that call's.
    */
+  @SuppressWarnings("ReferenceEquality")
   @Nullable CompletableFuture<?> loadAndRetainEntries() {
     if (missingEntries.isEmpty()) return null;
-    Set<CompletableFuture<?>> loads = new LinkedHashSet<>();
+    List<CompletableFuture<?>> loads = new ArrayList<>();
     missingEntries.removeIf(
         entry -> {
           CompletableFuture<?> running = runningLoads.get(entry.createId());
@@ -150,8 +149,8 @@ final class ColdReader {
                   });
       loads.add(load);
     }
-    return loads.size() == 1
-        ? loads.iterator().next()
+    return loads.stream().allMatch(load -> load == loads.getFirst())
+        ? loads.getFirst()
         : CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new));
   }
 
