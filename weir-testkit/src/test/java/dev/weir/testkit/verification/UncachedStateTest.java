@@ -149,8 +149,8 @@ final class UncachedStateTest {
     Pipeline pipeline = new Pipeline(sink);
     pipeline
         .readSource("input", source, EventTime.fromClock((Long offset) -> offset, Duration.ZERO))
-        .partitionByLongKey(keyFunction::applyAsLong, Codecs.LONG)
-        .applyFunction("values", functionFactory::apply)
+        .partitionByLongKey(keyFunction, Codecs.LONG)
+        .applyFunction("values", functionFactory)
         .writeAppends("offsets", new RowFormat<Long>().withLong("offset", offset -> offset));
     return pipeline;
   }
