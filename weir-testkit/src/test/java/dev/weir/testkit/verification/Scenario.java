@@ -252,7 +252,8 @@ final class Scenario {
       boolean isCollected =
           loop.waitUntil(
               () -> {
-                garbage.removeIf(name -> !cluster.getStoredObjects().containsObject(name));
+                // A savepoint that was being verified may have been recorded meanwhile.
+                garbage.retainAll(job.getStorageChecker().listGarbage());
                 return garbage.isEmpty();
               },
               PROGRESS_TIMEOUT);
