@@ -19,6 +19,7 @@
   <modules>
     <module>weir-api</module>
     <module>weir-state</module>
+    <module>weir-client</module>
     <module>weir-servers</module>
     <module>weir-runtime</module>
     <module>weir-connectors</module>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>dev.weir</groupId>
         <artifactId>weir-state</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.weir</groupId>
+        <artifactId>weir-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,9 +7,12 @@ import dev.weir.api.graph.Port;
 import dev.weir.api.internal.table.TableFunction;
 import dev.weir.api.internal.table.TablePartitioning;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.read.StateRead;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -19,16 +22,19 @@ public final class KeyedStream<K, T> {
   private final Partitioning<K, T> partitioning;
   private final List<Table<?, ?>> tables;
   private final boolean ignoresOrder;
+  private final Map<String, Function<StateRegistry, StateRead<K>>> reads;
 
   KeyedStream(DataStream<T> input, Partitioning<K, T> partitioning) {
-    this(input, partitioning, List.of(), false);
+    this(input, partitioning, List.of(), false, Map.of());
   }
 
   private KeyedStream(
       DataStream<T> input,
       Partitioning<K, T> partitioning,
       List<Table<?, ?>> tables,
-      boolean ignoresOrder) {
+      boolean ignoresOrder,
+      Map<String, Function<StateRegistry, StateRead<K>>> reads) {
+    this.reads = reads;
     this.input = input;
     this.partitioning = partitioning;
     this.tables = tables;
@@ -42,7 +48,26 @@ public final class KeyedStream<K, T> {
    * both declare this.
    */
   public KeyedStream<K, T> ignoreOrder() {
-    return new KeyedStream<>(input, partitioning, tables, true);
+    return new KeyedStream<>(input, partitioning, tables, true, reads);
+  }
+
+  /**
+   * Lets clients read the state of the function that is applied next; see docs/reads.md. {@code
+   * factory} declares the states that it needs, as that function does.
+   *
+   * @param name unique in the job
+   */
+  public KeyedStream<K, T> declareRead(String name, Function<StateRegistry, StateRead<K>> factory) {
+    input.pipeline.addReadName(name);
+    return new KeyedStream<>(
+        input, partitioning, tables, ignoresOrder, mergeReads(Map.of(name, factory)));
+  }
+
+  private Map<String, Function<StateRegistry, StateRead<K>>> mergeReads(
+      Map<String, Function<StateRegistry, StateRead<K>>> otherReads) {
+    Map<String, Function<StateRegistry, StateRead<K>>> merged = new TreeMap<>(reads);
+    merged.putAll(otherReads);
+    return merged;
   }
 
   /**
@@ -59,7 +84,7 @@ public final class KeyedStream<K, T> {
           "The keyed table \"%s\" has the key schema %s; expected that of the stream, %s"
               .formatted(table.schema.name(), tableKeySchema, keySchema));
     }
-    return new KeyedStream<>(input, partitioning, mergeTables(List.of(table)), ignoresOrder);
+    return new KeyedStream<>(input, partitioning, mergeTables(List.of(table)), ignoresOrder, reads);
   }
 
   private List<Table<?, ?>> mergeTables(List<Table<?, ?>> otherTables) {
@@ -73,7 +98,7 @@ public final class KeyedStream<K, T> {
       String name, Function<StateRegistry, KeyedFunction<K, T, R>> factory) {
     Node node =
         tables.isEmpty()
-            ? new KeyedNode<>(name, input.ports, partitioning, factory, ignoresOrder)
+            ? new KeyedNode<>(name, input.ports, partitioning, factory, ignoresOrder, reads)
             : createTableNode(name, factory);
     return new FunctionStream<>(input.pipeline, input.pipeline.addNode(node));
   }
@@ -97,7 +122,8 @@ public final class KeyedStream<K, T> {
         TablePartitioning.extendPartitioning(partitioning, keyedSchemas),
         registry ->
             new TableFunction<>(factory.apply(registry), keyedSchemas, broadcastSchemas, registry),
-        ignoresOrder);
+        ignoresOrder,
+        reads);
   }
 
   /**
@@ -120,7 +146,8 @@ public final class KeyedStream<K, T> {
             firstRecords.unionWith(second.input.mapRecords(TaggedRecord.Second::new)),
             TaggedRecord.mergePartitionings(partitioning, second.partitioning),
             mergeTables(second.tables),
-            ignoresOrder && second.ignoresOrder)
+            ignoresOrder && second.ignoresOrder,
+            mergeReads(second.reads))
         .applyFunction(name, registry -> TaggedRecord.adaptFunction(factory.apply(registry)));
   }
 }

@@ -37,6 +37,7 @@ public final class Pipeline {
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
   private final Set<String> untimedSourceNames = new HashSet<>();
+  private final Set<String> readNames = new HashSet<>();
 
   /**
    * Creates a pipeline whose output streams all go to {@code sink}, in one atomic step for each
@@ -157,11 +158,7 @@ public final class Pipeline {
 
   /** Adds {@code node} and returns its index. */
   int addNode(Node node) {
-    if (!NAME_PATTERN.matcher(UpsertShuffle.removeNameSuffix(node.name())).matches()) {
-      throw new ConfigurationException(
-          "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_', starting with a letter or digit"
-              .formatted(node.name()));
-    }
+    checkName(UpsertShuffle.removeNameSuffix(node.name()));
     if (nodes.stream()
         .anyMatch(
             other -> other.getClass() == node.getClass() && other.name().equals(node.name()))) {
@@ -170,6 +167,20 @@ public final class Pipeline {
     }
     nodes.add(node);
     return nodes.size() - 1;
+  }
+
+  void addReadName(String name) {
+    checkName(name);
+    if (!readNames.add(name))
+      throw new ConfigurationException(
+          "The pipeline declares the read \"%s\" twice".formatted(name));
+  }
+
+  private static void checkName(String name) {
+    if (NAME_PATTERN.matcher(name).matches()) return;
+    throw new ConfigurationException(
+        "Invalid name \"%s\": expected 1 to 63 letters, digits, '-' or '_', starting with a letter or digit"
+            .formatted(name));
   }
 
   /** Returns whether one keyed function emits all records of {@code ports} under a current key. */

@@ -1,5 +1,7 @@
 package dev.weir.state;
 
+import dev.weir.state.read.SnapshotViews;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 
@@ -38,4 +40,9 @@ public interface StateBackend extends AutoCloseable {
 
   @Override
   void close();
+
+  /** Returns the means to read the stored snapshots of a job, whose store is {@code objects}. */
+  default SnapshotViews createViews(String jobId, ObjectStore objects) {
+    throw new UnsupportedOperationException(getClass().getName() + " cannot serve reads");
+  }
 }

@@ -2,6 +2,7 @@ package dev.weir.state;
 
 import dev.weir.api.internal.HeapBudget;
 import dev.weir.state.memory.MemoryBudget;
+import dev.weir.state.read.SnapshotViews;
 import dev.weir.state.snapshot.BackgroundQueue;
 import dev.weir.state.snapshot.DownloadQueue;
 import dev.weir.state.snapshot.RootCache;
@@ -9,6 +10,7 @@ import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.snapshot.SuspectObjects;
+import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.store.CacheWarmer;
 import dev.weir.state.store.RestoreRehearsal;
 import dev.weir.state.store.TieredStore;
@@ -33,7 +35,11 @@ public final class TieredStateBackend implements StateBackend {
    */
   private static final int MAX_RUNNING_LOOKUPS = 192;
 
+  /** With the threads that wait for them, reads of clients take at most 48 connections. */
+  private static final int MAX_RUNNING_VIEW_LOOKUPS = 32;
+
   private final SharedResources resources;
+  private final BackgroundQueue viewLookupQueue;
 
   /** Creates a backend that runs remote reads, compactions and downloads on the executor. */
   public TieredStateBackend(StateSettings settings, Executor blockingExecutor) {
@@ -46,6 +52,7 @@ public final class TieredStateBackend implements StateBackend {
       Executor blockingExecutor,
       Executor restoreExecutor,
       StateClock clock) {
+    viewLookupQueue = new BackgroundQueue(restoreExecutor, MAX_RUNNING_VIEW_LOOKUPS);
     long budgetBytes = settings.memoryBudgetBytes();
     long cacheBytes = budgetBytes / 8;
     TableSizes tableSizes =
@@ -83,6 +90,11 @@ public final class TieredStateBackend implements StateBackend {
   @Override
   public WarmedTables warmTables(StoreSpec spec, long maxHistoryBytes) throws IOException {
     return CacheWarmer.warmTables(spec, resources, maxHistoryBytes);
+  }
+
+  @Override
+  public SnapshotViews createViews(String jobId, ObjectStore objects) {
+    return new SnapshotViews(jobId, objects, resources, viewLookupQueue::submitJob);
   }
 
   @Override

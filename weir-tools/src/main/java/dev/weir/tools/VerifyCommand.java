@@ -5,6 +5,7 @@ import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.ValueFormat;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.load.History;
+import dev.weir.tools.verify.ReadChecker;
 import dev.weir.tools.verify.Verifier;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -56,6 +57,12 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--allow-unpublished",
       description = "Accept input records that lie past the last commit record.")
   boolean allowsUnpublished;
+
+  @Option(
+      names = "--reads",
+      paramLabel = "FILE",
+      description = "Also check these answers of the read meter: JSON Lines with key, from and to.")
+  @Nullable Path readFile;
 
   @Mixin ParallelismOptions parallelism;
 
@@ -141,7 +148,14 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new VerificationException(
           "the published rows are exact, but the watermark of the last commit record trails its offsets; --allow-unpublished accepts that");
     }
-    return "OK commits=%d records=%d rows=%d"
-        .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount());
+    return "OK commits=%d records=%d rows=%d%s"
+        .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount(), checkReads());
+  }
+
+  private String checkReads() throws IOException {
+    if (readFile == null) return "";
+    ReadChecker checker = new ReadChecker();
+    checker.recordFile(readFile);
+    return " reads=" + checker.checkAnswers(locations.openOutput());
   }
 }

@@ -10,6 +10,8 @@ import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.meter.TariffCalendar.Tariff;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Rejects a meter's duplicates, and adds its other readings to billing, usage and its feeder's load
@@ -87,7 +89,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   @Override
   public void processTimer(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
     int windowIndex = Intervals.computeWindowIndex(windowEnd - 1);
-    Window window = emitRevision(findWindow(windowIndex, context), windowIndex, context);
+    Window window =
+        emitRevision(findWindow(windowIndex, context.getJobWatermark()), windowIndex, context);
     if (windowIndex == getState().windowIndex() - 1) {
       closedWindows.putValue(windowEnd, window);
     } else {
@@ -102,15 +105,21 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
 
   @Override
   public void processSavedKey(KeyedContext<Long, FeederEnergy> context) {
+    listBills(context.getKey()).forEach(row -> context.emitRecord(BillingRow.TAG, row));
+  }
+
+  /** Returns the current row of each period that has not expired, latest first. */
+  List<BillingRow> listBills(long meterId) {
+    List<BillingRow> rows = new ArrayList<>();
     BillingTotals latest = getState().billing();
-    if (latest.readingCount() > 0)
-      context.emitRecord(BillingRow.TAG, latest.createRow(context.getKey()));
+    if (latest.readingCount() > 0) rows.add(latest.createRow(meterId));
     for (int index = latest.periodIndex() - 1; index >= 0; index--) {
       long archiveTime = BillingPeriod.fromIndex(index).archiveTime();
       if (earlierPeriods.hasExpired(archiveTime)) break;
       BillingTotals earlier = earlierPeriods.getValue(archiveTime);
-      if (earlier != null) context.emitRecord(BillingRow.TAG, earlier.createRow(context.getKey()));
+      if (earlier != null) rows.add(earlier.createRow(meterId));
     }
+    return rows;
   }
 
   @Override
@@ -118,7 +127,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return true;
   }
 
-  private MeterState getState() {
+  MeterState getState() {
     return meterState.getValueOrDefault(MeterState.INITIAL);
   }
 
@@ -128,7 +137,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     if (!state.precedesReading(reading, tariff)) return false;
     // A duplicate changes no state, also if another time zone puts it into a later period.
     if (reading.computeWindowIndex() <= state.windowIndex()
-        && findWindow(reading.computeWindowIndex(), context).hasReading(reading)) return false;
+        && findWindow(reading.computeWindowIndex(), context.getJobWatermark()).hasReading(reading))
+      return false;
     if (reading.computeWindowIndex() > state.windowIndex()) {
       removeObsoleteWindow(state.windowIndex() - 1, context);
       if (!state.window().isEmpty()) storeEarlierWindow(state.windowIndex(), state.window());
@@ -176,7 +186,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   /** Adds a reading to any window and period, and returns false if it is a duplicate. */
   private boolean addOtherReading(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
     int windowIndex = reading.computeWindowIndex();
-    Window window = findWindow(windowIndex, context);
+    Window window = findWindow(windowIndex, context.getJobWatermark());
     if (window.hasReading(reading)) return false;
     if (isLate(reading, window, context)) {
       window = closeWindow(window, reading, context).addReading(reading);
@@ -208,20 +218,28 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return window.advanceRevision();
   }
 
-  private Window findWindow(int windowIndex, KeyedContext<Long, ?> context) {
+  Window findWindow(int windowIndex, long jobWatermark) {
     MeterState state = getState();
     if (windowIndex == state.windowIndex()) return state.window();
-    Window window = hasEnded(windowIndex, context) ? null : openWindows.getValue(windowIndex);
+    Window window = hasEnded(windowIndex, jobWatermark) ? null : openWindows.getValue(windowIndex);
     if (window == null) window = closedWindows.getValue(Intervals.computeWindowEnd(windowIndex));
     return window == null ? Window.EMPTY : window;
   }
 
-  private void removeObsoleteWindow(int windowIndex, KeyedContext<Long, ?> context) {
-    if (hasEnded(windowIndex, context)) openWindows.removeValue(windowIndex);
+  void prefetchWindow(int windowIndex) {
+    closedWindows.prefetchValue(Intervals.computeWindowEnd(windowIndex));
   }
 
-  private static boolean hasEnded(int windowIndex, KeyedContext<Long, ?> context) {
-    return Intervals.computeWindowEnd(windowIndex) <= context.getJobWatermark();
+  boolean hasWindowExpired(int windowIndex) {
+    return closedWindows.hasExpired(Intervals.computeWindowEnd(windowIndex));
+  }
+
+  private void removeObsoleteWindow(int windowIndex, KeyedContext<Long, ?> context) {
+    if (hasEnded(windowIndex, context.getJobWatermark())) openWindows.removeValue(windowIndex);
+  }
+
+  private static boolean hasEnded(int windowIndex, long jobWatermark) {
+    return Intervals.computeWindowEnd(windowIndex) <= jobWatermark;
   }
 
   private void storeWindow(int windowIndex, Window window) {

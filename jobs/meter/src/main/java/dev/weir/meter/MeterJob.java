@@ -55,6 +55,7 @@ public final class MeterJob implements Job {
     FunctionStream<FeederEnergy> meters =
         screened
             .partitionByLongKey(Reading::meterId, Codecs.forRecord(Reading.class))
+            .declareRead("meter", registry -> new MeterRead(registry, parameters))
             .applyFunction("meters", registry -> new MeterFunction(registry, parameters));
 
     meters

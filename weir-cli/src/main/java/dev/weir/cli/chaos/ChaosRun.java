@@ -2,6 +2,7 @@ package dev.weir.cli.chaos;
 
 import dev.weir.cli.chaos.check.JobMonitor;
 import dev.weir.cli.chaos.check.OutputObserver;
+import dev.weir.cli.chaos.check.ReadRecorder;
 import dev.weir.cli.chaos.cluster.ChaosCluster;
 import dev.weir.cli.chaos.cluster.ChaosCluster.CommandResult;
 import dev.weir.cli.chaos.cluster.FillableDisk;
@@ -10,11 +11,15 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiJson;
+import dev.weir.cli.http.ApiTokens;
+import dev.weir.client.StateClient;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.servers.ServerProcess;
 import dev.weir.tools.io.KafkaLocation;
 import dev.weir.tools.io.VerificationException;
+import dev.weir.tools.load.Fleet;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,7 +80,8 @@ final class ChaosRun implements AutoCloseable {
     checkSuccess(cluster.runClientCommand(submitArguments));
 
     try (JobMonitor monitor =
-        new JobMonitor(cluster.connectMetadata(), JOB, createObserver(cluster))) {
+            new JobMonitor(cluster.connectMetadata(), JOB, createObserver(cluster));
+        ReadRecorder reads = startReads(cluster)) {
       monitor.startMonitoring();
       int zombieCount = runUnderFaults(cluster, monitor, disks, input);
       try (ApiClient client = cluster.connectClient(ChaosCluster.LEADER_TIMEOUT)) {
@@ -89,12 +95,18 @@ final class ChaosRun implements AutoCloseable {
                     monitor.getJobRecord().epoch()));
       }
       checkStaleWrites(cluster, zombieCount);
+      printLine(reads.stopReads());
     }
     cluster.stopNodes();
     printLine(
         "weir verify: "
             + checkSuccess(
-                cluster.runCommand(List.of("verify", "--input=" + input, "--output=" + output))));
+                cluster.runCommand(
+                    List.of(
+                        "verify",
+                        "--input=" + input,
+                        "--output=" + output,
+                        "--reads=" + getReadFile()))));
     runCheckCommand(input, output);
     if (skippedFaultCount > 0) {
       throw new VerificationException(
@@ -153,6 +165,22 @@ final class ChaosRun implements AutoCloseable {
       }
       throw exception;
     }
+  }
+
+  private ReadRecorder startReads(ChaosCluster cluster) throws IOException {
+    return new ReadRecorder(
+        new StateClient(
+            cluster.getCoordinatorUrls().stream().map(URI::create).toList(),
+            JOB,
+            new ApiTokens(cluster.getCredentials()).getReadToken(),
+            /* caFile= */ null,
+            ReadRecorder.READ_TIMEOUT),
+        new Fleet(settings.meterCount(), PARTITION_COUNT, settings.seed(), /* skew= */ 0),
+        getReadFile());
+  }
+
+  private Path getReadFile() {
+    return directory.resolve("reads.jsonl");
   }
 
   private Map<String, FillableDisk> mountDisks(ChaosCluster cluster) throws IOException {

@@ -2,9 +2,12 @@ package dev.weir.cli.client;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiTokens;
-import dev.weir.runtime.network.Hosts;
+import dev.weir.client.StateClient;
+import dev.weir.client.internal.Hosts;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.URI;
@@ -48,6 +51,24 @@ public final class ClusterOptions {
     }
     List<String> urls = coordinatorUrls.stream().map(ClusterOptions::checkUrl).toList();
     return new ApiClient(() -> urls, credentials, leaderTimeout);
+  }
+
+  /** Returns a client for the reads of {@code jobName}, which wait up to the leader timeout. */
+  public StateClient connectStateClient(String jobName) throws IOException {
+    Path credentials = getCredentialsDirectory();
+    List<String> urls = coordinatorUrls.stream().map(ClusterOptions::checkUrl).toList();
+    if (clusterDirectory != null) {
+      ClusterDirectory directory = new ClusterDirectory(clusterDirectory);
+      directory.checkRunning();
+      urls = directory.findUrls();
+    }
+    if (urls.isEmpty()) throw new CommandException(ExitCode.UNAVAILABLE, "No coordinator runs");
+    return new StateClient(
+        urls.stream().map(URI::create).toList(),
+        jobName,
+        loadTokens().getReadToken(),
+        credentials.resolve(ClusterCredentials.CA_FILE),
+        leaderTimeout);
   }
 
   ApiTokens loadTokens() throws IOException {

@@ -105,7 +105,7 @@ public record ClusterDirectory(Path root) {
   }
 
   /** Lists only running processes, so that the token never goes to a port that has a new owner. */
-  private List<String> findUrls() {
+  public List<String> findUrls() {
     try {
       List<String> urls = new ArrayList<>();
       for (String name : findProcesses().keySet()) {

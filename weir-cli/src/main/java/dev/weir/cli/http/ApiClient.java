@@ -10,6 +10,7 @@ import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
 import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.job.JobJar;
+import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
@@ -53,6 +54,10 @@ public final class ApiClient implements AutoCloseable {
 
   public LatestCheckpoint locateLatestCheckpoint(String jobName) {
     return getResource(getJobPath(jobName) + "/latest-checkpoint", LatestCheckpoint.class);
+  }
+
+  public ReadRoutes getReadRoutes(String jobName) {
+    return getResource(getJobPath(jobName) + "/read-routes", ReadRoutes.class);
   }
 
   public String findLeaderUrl() {

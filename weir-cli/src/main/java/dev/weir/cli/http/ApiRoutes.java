@@ -1,6 +1,7 @@
 package dev.weir.cli.http;
 
 import static dev.weir.cli.http.ApiServer.Access.PUBLIC;
+import static dev.weir.cli.http.ApiServer.Access.READER;
 import static dev.weir.cli.http.ApiServer.Access.VIEWER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +20,7 @@ import dev.weir.cli.http.HttpBodies.RequestBody;
 import dev.weir.cli.http.RequestAttempts.Attempt;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
@@ -34,6 +36,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -41,6 +44,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -135,6 +139,8 @@ public final class ApiRoutes {
     addReadRoute(routes, job + "/generation", respondWith(this::getGeneration));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
+    addReadRoute(routes, job + "/read-routes", respondWith(this::getReadRoutes), READER);
+    addReadRoute(routes, job + "/reads/{read}", this::redirectRead, READER);
     routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
@@ -366,6 +372,24 @@ public final class ApiRoutes {
     return getControl()
         .locateLatestCheckpoint(getJobName(context))
         .thenApply(location -> new LatestCheckpoint(snapshotLocation, location));
+  }
+
+  private CompletableFuture<ReadRoutes> getReadRoutes(Context context) {
+    return getControl().getReadRoutes(getJobName(context));
+  }
+
+  /** Only a worker has the code that encodes the key, so any of them gets the request. */
+  private void redirectRead(Context context) {
+    String query = context.queryString();
+    String target = context.req().getRequestURI() + (query == null ? "" : "?" + query);
+    CompletableFuture<ReadRoutes> routes = getReadRoutes(context);
+    context.future(
+        () ->
+            routes.thenAcceptAsync(
+                found ->
+                    context.redirect(
+                        found.findWorkerUrl(ThreadLocalRandom.current().nextLong()) + target,
+                        HttpStatus.TEMPORARY_REDIRECT)));
   }
 
   private CompletableFuture<Void> deleteSavepoint(Context context) {

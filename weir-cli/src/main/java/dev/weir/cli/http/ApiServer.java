@@ -52,7 +52,8 @@ public final class ApiServer implements AutoCloseable {
   enum Access implements RouteRole {
     /** Only for responses that hold no data of the cluster. */
     PUBLIC,
-    VIEWER
+    VIEWER,
+    READER
   }
 
   /**
@@ -146,17 +147,23 @@ public final class ApiServer implements AutoCloseable {
   private static void checkToken(Context context, ApiTokens tokens) {
     String authorization = Objects.requireNonNullElse(context.header("Authorization"), "");
     if (context.routeRoles().contains(Access.PUBLIC) || tokens.isOperator(authorization)) return;
-    if (!tokens.isViewer(authorization)) {
+    boolean isViewer = tokens.isViewer(authorization);
+    if (!isViewer && !tokens.isReader(authorization)) {
       context.header("WWW-Authenticate", "Bearer");
       throw new HttpResponseException(
-          HttpStatus.UNAUTHORIZED.getCode(),
-          "The bearer token is missing or belongs to another cluster");
+          HttpStatus.UNAUTHORIZED.getCode(), ApiTokens.UNKNOWN_TOKEN_MESSAGE);
     }
-    if (!context.routeRoles().contains(Access.VIEWER)) {
+    if (!context.routeRoles().contains(isViewer ? Access.VIEWER : Access.READER)) {
       throw new HttpResponseException(
           HttpStatus.FORBIDDEN.getCode(),
-          "This request needs the operator token, not the viewer token");
+          "This request needs the %s token, not the %s token"
+              .formatted(describeRole(context), isViewer ? "viewer" : "read"));
     }
+  }
+
+  private static String describeRole(Context context) {
+    if (context.routeRoles().contains(Access.READER)) return "read";
+    return context.routeRoles().contains(Access.VIEWER) ? "viewer" : "operator";
   }
 
   private static void sendFailure(Exception exception, Context context) {

@@ -8,18 +8,27 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 
 /**
- * The two bearer tokens of a cluster. The operator token may run code. The viewer token reads only
- * status and metrics; it is for browsers and Prometheus, and does not reveal the operator token.
+ * The bearer tokens of a cluster. The operator token may run code. The viewer token reads only
+ * status and metrics; it is for browsers and Prometheus, and the read token reads only state.
+ * Neither reveals another token.
  */
 public final class ApiTokens {
+  static final String UNKNOWN_TOKEN_MESSAGE =
+      "The bearer token is missing or belongs to another cluster";
+
   private final String operatorToken;
   private final String viewerToken;
+  private final String readToken;
 
   public ApiTokens(ClusterCredentials credentials) {
     operatorToken = credentials.getApiToken();
-    viewerToken =
-        HexFormat.of()
-            .formatHex(Hmac.computeHmac(operatorToken.getBytes(UTF_8), "viewer".getBytes(UTF_8)));
+    viewerToken = deriveToken(operatorToken, "viewer");
+    readToken = deriveToken(operatorToken, "read");
+  }
+
+  private static String deriveToken(String operatorToken, String role) {
+    return HexFormat.of()
+        .formatHex(Hmac.computeHmac(operatorToken.getBytes(UTF_8), role.getBytes(UTF_8)));
   }
 
   public String getOperatorToken() {
@@ -28,6 +37,14 @@ public final class ApiTokens {
 
   public String getViewerToken() {
     return viewerToken;
+  }
+
+  public String getReadToken() {
+    return readToken;
+  }
+
+  boolean isReader(String authorization) {
+    return matchesToken(authorization, readToken);
   }
 
   boolean isOperator(String authorization) {

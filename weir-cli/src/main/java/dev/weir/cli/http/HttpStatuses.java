@@ -13,7 +13,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import dev.weir.cli.console.ExitCode;
 
 /** Carries the kind of a failure from the server to the client. */
-final class HttpStatuses {
+public final class HttpStatuses {
   static final int TOO_MANY_REQUESTS = 429;
 
   private HttpStatuses() {}
@@ -28,7 +28,7 @@ final class HttpStatuses {
     };
   }
 
-  static ExitCode getExitCode(int status) {
+  public static ExitCode getExitCode(int status) {
     return switch (status) {
       case HTTP_BAD_REQUEST, HTTP_ENTITY_TOO_LARGE -> ExitCode.USAGE;
       case HTTP_NOT_FOUND -> ExitCode.NOT_FOUND;

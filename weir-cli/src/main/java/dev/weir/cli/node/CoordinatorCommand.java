@@ -43,7 +43,7 @@ public final class CoordinatorCommand extends ServerCommand {
     ApiServer.Binding binding =
         new ApiServer.Binding(
             node.getBindHost(),
-            address.substring(0, address.lastIndexOf(':')),
+            NodeOptions.getAdvertisedHost(platform),
             httpPort,
             node.isLoopback() ? null : credentials.getTlsIdentity().createSslContext());
     String url = new ApiServer(binding, new ApiTokens(credentials), routes).getUrl();

@@ -1,5 +1,6 @@
 package dev.weir.cli.node;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.cli.http.ApiTokens;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
@@ -41,7 +42,9 @@ public final class CredentialsCommand {
     }
   }
 
-  @Command(name = "token", description = "Print the read-only bearer token of the HTTP API.")
+  @Command(
+      name = "token",
+      description = "Print a bearer token: by default that for status and metrics.")
   static final class Token implements Callable<Integer> {
     @Option(
         names = "--directory",
@@ -53,10 +56,18 @@ public final class CredentialsCommand {
     @Option(names = "--operator", description = "Print the token that may change jobs instead.")
     private boolean isOperator;
 
+    @Option(names = "--read", description = "Print the token for reads of state instead.")
+    private boolean isReader;
+
     @Override
     public Integer call() throws IOException {
+      if (isOperator && isReader)
+        throw new ConfigurationException("Pass either --operator or --read");
       ApiTokens tokens = new ApiTokens(ClusterCredentials.loadCredentials(directory));
-      System.out.println(isOperator ? tokens.getOperatorToken() : tokens.getViewerToken());
+      System.out.println(
+          isOperator
+              ? tokens.getOperatorToken()
+              : isReader ? tokens.getReadToken() : tokens.getViewerToken());
       return 0;
     }
   }

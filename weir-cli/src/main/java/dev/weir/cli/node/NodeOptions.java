@@ -4,10 +4,10 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
+import dev.weir.client.internal.Hosts;
 import dev.weir.runtime.concurrent.ReadMonitor;
 import dev.weir.runtime.concurrent.WriteMonitor;
 import dev.weir.runtime.metadata.ZooKeeperMetadataStore;
-import dev.weir.runtime.network.Hosts;
 import dev.weir.runtime.network.NettyTransport;
 import dev.weir.runtime.network.TransportSettings;
 import dev.weir.runtime.network.TransportSettings.Encryption;
@@ -143,6 +143,12 @@ public final class NodeOptions {
 
   String getName(Platform platform) {
     return Objects.requireNonNullElse(name, platform.transport().getAddress());
+  }
+
+  /** Returns the host as in a URL. */
+  static String getAdvertisedHost(Platform platform) {
+    String address = platform.transport().getAddress();
+    return address.substring(0, address.lastIndexOf(':'));
   }
 
   String getSnapshotLocation() {

@@ -1,10 +1,14 @@
 package dev.weir.cli.node;
 
+import dev.weir.cli.console.Ranges;
+import dev.weir.cli.http.ApiTokens;
+import dev.weir.cli.http.ReadServer;
 import dev.weir.cli.run.WarmUpJob;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.worker.Worker;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -36,25 +40,41 @@ public final class WorkerCommand extends ServerCommand {
       description = "Compile the worker's code before joining the cluster. It takes seconds.")
   private boolean warmsUp;
 
+  @Option(
+      names = "--read-port",
+      paramLabel = "PORT",
+      description = "Reads of state; HTTPS unless on loopback. Default: a free port.")
+  private int readPort;
+
   @Mixin private final NodeOptions node = new NodeOptions();
   @Mixin private final WorkerOptions resources = new WorkerOptions();
 
   @Override
   Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException {
+    Ranges.checkPort("--read-port", readPort);
     Optional<PidFile> directoryLock = lockDirectory();
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);
     if (warmsUp && directoryLock.isPresent())
       WarmUpJob.runJob(directory.resolve("warm-up"), resources);
-    Worker worker = resources.startWorker(platform, name, directory, directoryLock.isPresent());
+    ReadServer readServer =
+        new ReadServer(
+            new InetSocketAddress(node.getBindHost(), readPort),
+            NodeOptions.getAdvertisedHost(platform),
+            node.isLoopback() ? null : credentials.getTlsIdentity(),
+            new ApiTokens(credentials),
+            resources.getCoreCount());
+    Worker worker =
+        resources.startWorker(platform, name, directory, directoryLock.isPresent(), readServer);
     installShutdownHook(worker::shutDown);
     LoggerFactory.getLogger(getClass())
         .info(
-            "The worker {} listens on {} with {} cores",
+            "The worker {} listens on {} with {} cores, and serves reads at {}",
             name,
             platform.transport().getAddress(),
-            resources.getCoreCount());
+            resources.getCoreCount(),
+            readServer.getUrl());
     return List.of(worker, directoryLock);
   }
 

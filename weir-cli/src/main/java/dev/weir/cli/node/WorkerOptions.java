@@ -4,10 +4,12 @@ import dev.weir.api.internal.HeapBudget;
 import dev.weir.cli.console.ByteCount;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
+import dev.weir.cli.http.ReadServer;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.runtime.platform.LocalMachineProbe;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.read.ReadSettings;
 import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
@@ -44,6 +46,18 @@ public final class WorkerOptions {
       description = "Local disk space for state. Default: half of the free space.")
   private @Nullable ByteCount diskCache;
 
+  @Option(
+      names = "--max-read-rate",
+      paramLabel = "N",
+      description = "Reads of state per second above which they get 429. Default: 4000 per core.")
+  private @Nullable Integer maxReadRate;
+
+  private int getMaxReadRate() {
+    if (maxReadRate == null) return getCoreCount() * ReadSettings.DEFAULT_RATE_PER_CORE;
+    Ranges.checkRange("--max-read-rate", maxReadRate, 1, 10_000_000);
+    return maxReadRate;
+  }
+
   public int getCoreCount() {
     return Ranges.checkCoreCount("--cores", coreCount);
   }
@@ -58,13 +72,15 @@ public final class WorkerOptions {
     return limit;
   }
 
-  /** Starts a worker whose caches are in {@code localDirectory}. */
-  public Worker startWorker(Platform platform, String name, Path localDirectory)
-      throws IOException {
-    return startWorker(platform, name, localDirectory, /* cachesState= */ true);
-  }
-
-  Worker startWorker(Platform platform, String name, Path localDirectory, boolean cachesState)
+  /**
+   * Starts a worker whose caches are in {@code localDirectory}, and attaches {@code readServer}.
+   */
+  public Worker startWorker(
+      Platform platform,
+      String name,
+      Path localDirectory,
+      boolean cachesState,
+      @Nullable ReadServer readServer)
       throws IOException {
     Path stateDirectory = cachesState ? createStateDirectory(localDirectory) : null;
     StateSettings stateSettings =
@@ -86,7 +102,8 @@ public final class WorkerOptions {
             getCoreCount(),
             Runtime.getRuntime().maxMemory(),
             HeapBudget.STAGED_OUTPUT.getLimitBytes(),
-            stateDirectory);
+            stateDirectory,
+            new ReadSettings(readServer == null ? "" : readServer.getUrl(), getMaxReadRate()));
     Worker worker =
         new Worker(
             platform,
@@ -96,6 +113,7 @@ public final class WorkerOptions {
                 platform.objects(), localDirectory, platform.scheduler()::renewThreads),
             new LocalMachineProbe(localDirectory));
     worker.start();
+    if (readServer != null) readServer.attachService(worker.getReads());
     return worker;
   }
 

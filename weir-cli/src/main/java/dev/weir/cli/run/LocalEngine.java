@@ -6,6 +6,7 @@ import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.http.ApiRoutes;
 import dev.weir.cli.http.ApiServer;
 import dev.weir.cli.http.ApiTokens;
+import dev.weir.cli.http.ReadServer;
 import dev.weir.cli.node.WorkerOptions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
@@ -18,6 +19,8 @@ import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
@@ -41,6 +44,7 @@ public final class LocalEngine implements AutoCloseable {
   private final InProcessNetwork network = new InProcessNetwork();
   private final Coordinator coordinator;
   private @Nullable Worker worker;
+  private @Nullable ApiTokens tokens;
 
   /** Starts all but the worker. No job runs until one is submitted. */
   public LocalEngine(
@@ -87,9 +91,22 @@ public final class LocalEngine implements AutoCloseable {
 
   /** Starts the worker and waits until the coordinator sees it. */
   void startWorker(WorkerOptions options) throws IOException, InterruptedException {
+    ReadServer readServer =
+        tokens == null
+            ? null
+            : new ReadServer(
+                new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK_HOST), 0),
+                LOOPBACK_HOST,
+                null,
+                tokens,
+                options.getCoreCount());
     worker =
         options.startWorker(
-            createPlatform("worker"), "worker", directory.getLocalDirectory("worker"));
+            createPlatform("worker"),
+            "worker",
+            directory.getLocalDirectory("worker"),
+            /* cachesState= */ true,
+            readServer);
     waitUntil(status -> !status.workers().isEmpty());
   }
 
@@ -118,8 +135,7 @@ public final class LocalEngine implements AutoCloseable {
   }
 
   private String startServer(int port, ApiRoutes routes) throws IOException {
-    ApiTokens tokens =
-        new ApiTokens(ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory()));
+    tokens = new ApiTokens(ClusterCredentials.loadOrCreate(directory.getCredentialsDirectory()));
     ApiServer.Binding binding = new ApiServer.Binding(LOOPBACK_HOST, LOOPBACK_HOST, port, null);
     String url = new ApiServer(binding, tokens, routes).getUrl();
     stores.getPidFile().writeUrl(url);

@@ -89,6 +89,10 @@ abstract class CheckpointCommand implements Callable<Integer> {
     return location.manifestObject();
   }
 
+  Result readCluster(ClusterOptions options, String name) throws IOException, InterruptedException {
+    return readFromCluster();
+  }
+
   Result readFromLeader(ApiClient client, String name, LocationReader reader)
       throws IOException, InterruptedException {
     return readLatest(
@@ -125,7 +129,8 @@ abstract class CheckpointCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException, InterruptedException {
     checkOptions();
-    output.printResult(runDirectory == null ? readFromCluster() : readFromDirectory(runDirectory));
+    output.printResult(
+        runDirectory == null ? readCluster(cluster, jobName) : readFromDirectory(runDirectory));
     return 0;
   }
 

@@ -14,6 +14,7 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.state.ListState;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.read.StateJson;
 import dev.weir.runtime.restore.StateCodecs;
 import dev.weir.runtime.worker.ImportManifests;
 import dev.weir.state.StateEntry;

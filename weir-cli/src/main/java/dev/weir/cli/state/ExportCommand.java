@@ -14,6 +14,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.concurrent.ParallelCalls;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.read.StateJson;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.Snapshots;
 import dev.weir.state.storage.ObjectStore;

@@ -8,10 +8,18 @@ import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.StoredRow;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.cli.client.ClusterOptions;
 import dev.weir.cli.client.Result;
+import dev.weir.cli.console.CommandException;
+import dev.weir.cli.http.HttpStatuses;
+import dev.weir.client.ReadException;
+import dev.weir.client.StateAnswer;
+import dev.weir.client.StateClient;
+import dev.weir.client.StateQuery;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.read.StateJson;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -32,8 +40,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code weir state get}: restores only the key's key group, into a private store. */
-@Command(name = "get", description = "Print one key's state at the latest saved checkpoint.")
+/**
+ * {@code weir state get}. A worker answers {@code --read}. For {@code --function}, the command
+ * restores the key's key group into a private store.
+ */
+@Command(name = "get", description = "Print a read's answer for one key, or all its saved states.")
 final class GetCommand extends CheckpointCommand {
   private static final int MAX_TIME_COUNT = 100_000;
 
@@ -41,10 +52,21 @@ final class GetCommand extends CheckpointCommand {
 
   @Option(
       names = "--function",
-      required = true,
       paramLabel = "NAME",
-      description = "A keyed function.")
+      description = "Print the states of this keyed function at the latest saved checkpoint.")
   private String functionName = "";
+
+  @Option(
+      names = "--read",
+      paramLabel = "NAME",
+      description = "Print the answer of this read at the latest published checkpoint.")
+  private String readName = "";
+
+  @Option(
+      names = "--min-checkpoint",
+      paramLabel = "N",
+      description = "With --read, wait until this checkpoint or a later one is published.")
+  private long minCheckpoint;
 
   @Option(
       names = "--key",
@@ -56,7 +78,7 @@ final class GetCommand extends CheckpointCommand {
   @Option(
       names = "--from",
       paramLabel = "TIME",
-      description = "The first time to read from time maps, such as 2027-01-04T00:00:00Z.")
+      description = "The first time of the history to read, such as 2027-01-04T00:00:00Z.")
   private @Nullable Instant firstTime;
 
   @Option(names = "--to", paramLabel = "TIME", description = "The last time to read, inclusive.")
@@ -65,11 +87,41 @@ final class GetCommand extends CheckpointCommand {
   @Option(
       names = "--step",
       paramLabel = "DURATION",
-      description = "Time maps are read at the multiples of this. Default: 1m.")
+      description = "With --function, time maps are read at the multiples of this. Default: 1m.")
   private Duration step = Duration.ofMinutes(1);
 
   @Override
+  void checkOptions() {
+    if (readName.isEmpty() == functionName.isEmpty())
+      throw new ConfigurationException("Pass either --read NAME or --function NAME");
+    if (readName.isEmpty() && minCheckpoint != 0)
+      throw new ConfigurationException("--min-checkpoint needs --read");
+    if ((firstTime == null) != (lastTime == null) && !readName.isEmpty())
+      throw new ConfigurationException("A time range needs both --from and --to");
+  }
+
+  @Override
+  Result readCluster(ClusterOptions options, String name) throws IOException, InterruptedException {
+    if (readName.isEmpty()) return super.readCluster(options, name);
+    StateQuery query = StateQuery.forKey(readName, keyText);
+    if (firstTime != null && lastTime != null) query = query.withRange(firstTime, lastTime);
+    try (StateClient client = options.connectStateClient(name)) {
+      StateAnswer answer = client.readState(query, minCheckpoint);
+      return new Result(
+          answer,
+          "Key %s of %s at checkpoint %d:%n%s"
+              .formatted(keyText, readName, answer.checkpoint(), answer.value().toPrettyString()));
+    } catch (ReadException exception) {
+      throw new CommandException(
+          HttpStatuses.getExitCode(exception.getStatus()), String.valueOf(exception.getMessage()));
+    }
+  }
+
+  @Override
   Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
+    if (!readName.isEmpty())
+      throw new ConfigurationException(
+          "--read needs a running cluster; with --directory, pass --function");
     List<Long> times = listTimes();
     return applyToGraph(checkpoint, graph -> readKeyState(checkpoint, graph, times));
   }

@@ -1,19 +1,16 @@
 package dev.weir.cli.state;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.codec.ByteArrayInput;
-import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
-import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
-import dev.weir.cli.console.Failures;
+import dev.weir.runtime.read.KeyParser;
+import dev.weir.runtime.read.StateJson;
 import dev.weir.state.KeyedStore;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,25 +50,11 @@ final class KeyStateReader implements StateRegistry {
   /** Encodes a key that is given as plain text for a string, and as JSON for any other type. */
   static <K> byte[] encodeKey(Codec<K> codec, String text) {
     try {
-      @SuppressWarnings("unchecked")
-      Class<K> type = (Class<K>) findKeyClass(codec);
-      K key = type == String.class ? type.cast(text) : StateJson.parseValue(text, type);
-      ByteArrayOutput output = new ByteArrayOutput(KeyedStore.MAX_KEY_BYTES);
-      codec.writeValue(key, output);
-      return output.toByteArray();
-    } catch (IOException | RuntimeException exception) {
+      return new KeyParser<>(codec, StateJson.createMapper()).parseKey(text).bytes();
+    } catch (IllegalArgumentException exception) {
       throw new ConfigurationException(
-          "Invalid --key=%s for the key type %s: %s"
-              .formatted(text, codec.getSchema(), Failures.describeFailure(exception)),
-          exception);
+          "Invalid --key=%s %s".formatted(text, exception.getMessage()), exception);
     }
-  }
-
-  /** Only a derived codec names its type; of any other, a value that it decodes does. */
-  private static Class<?> findKeyClass(Codec<?> codec) {
-    if (codec instanceof FixedLayout.DerivedType<?> derived) return derived.getValueClass();
-    Object sample = codec.readValue(new ByteArrayInput(new byte[KeyedStore.MAX_KEY_BYTES]));
-    return sample instanceof Enum<?> constant ? constant.getDeclaringClass() : sample.getClass();
   }
 
   /** A key that has had no record or timer since an upgrade still has its earlier states. */

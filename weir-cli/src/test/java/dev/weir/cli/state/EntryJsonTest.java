@@ -12,6 +12,7 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.read.StateJson;
 import dev.weir.state.StateEntry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

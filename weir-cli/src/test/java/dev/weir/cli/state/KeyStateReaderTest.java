@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.runtime.read.StateJson;
 import java.time.Instant;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;

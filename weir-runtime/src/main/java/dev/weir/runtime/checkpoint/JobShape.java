@@ -110,7 +110,8 @@ public record JobShape(
               declared.keyCodec().adaptToSchema(keySchema),
               declared.recordCodec()),
           node.factory(),
-          node.ignoresOrder());
+          node.ignoresOrder(),
+          node.reads());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.runtime.control;
 
+import dev.weir.client.internal.ReadRoutes;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -74,4 +75,7 @@ public interface ClusterControl {
 
   /** Returns the latest saved checkpoint, for inspection. */
   CompletableFuture<CheckpointLocation> locateLatestCheckpoint(String jobName);
+
+  /** Returns the workers that answer the job's reads. They redirect a read that is misrouted. */
+  CompletableFuture<ReadRoutes> getReadRoutes(String jobName);
 }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
@@ -309,6 +310,19 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
                     .getContext()
                     .getRecord()
                     .locateLatestCheckpoint()));
+  }
+
+  /** Stale routes cost only a redirect, so this needs no confirmation of the term. */
+  @Override
+  public CompletableFuture<ReadRoutes> getReadRoutes(String jobName) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (leader == null
+              || !leader.getJobs().awaitJobsLoaded().isDone()
+              || leader.mayBeReplaced()) throw createNotLeaderException();
+          return leader.getJobs().getReads().getRoutes(jobName);
+        },
+        loop);
   }
 
   private CompletableFuture<Void> runCommand(

@@ -9,6 +9,8 @@ import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.coordinator.read.ReadDirectory;
+import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
@@ -40,6 +42,8 @@ final class JobRegistry {
   private final Map<String, CompletableFuture<JobController>> claimsByName = new HashMap<>();
   private final Map<String, String> claimFailuresByName = new TreeMap<>();
   private final CompletableFuture<Void> jobsLoaded = new CompletableFuture<>();
+
+  private final ReadDirectory reads = new ReadDirectory(this::getJob);
 
   JobRegistry(LeaderContext context, Function<JobRecordStore, JobController> controllerFactory) {
     this.context = context;
@@ -113,6 +117,8 @@ final class JobRegistry {
         previous -> {
           if (!previous.id().equals(store.getRecord().id())) startController(store);
           job.handleRecordChange(previous);
+          // The write's own handler runs first, and caches a manifest or starts an attempt.
+          context.loop().execute(() -> reads.handleRecordChange(previous.name()));
         });
     job.start();
     return job;
@@ -120,6 +126,15 @@ final class JobRegistry {
 
   private Retrier getRetrier(String name) {
     return retriersByName.computeIfAbsent(name, _ -> new Retrier(context.platform().scheduler()));
+  }
+
+  ReadDirectory getReads() {
+    return reads;
+  }
+
+  /** Until all jobs are loaded, a missing one may exist, so the worker must ask again. */
+  void renewReadSubscription(WorkerSession worker, Report.SubscribeReads renewal) {
+    if (jobsLoaded.isDone()) reads.renewSubscription(worker, renewal);
   }
 
   void cancelCalls() {

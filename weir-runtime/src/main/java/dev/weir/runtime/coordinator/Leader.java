@@ -179,6 +179,7 @@ final class Leader {
               context.workers().handleTick();
               jobs.listJobs().forEach(JobController::handleTick);
               context.storeRequests().handleTick();
+              jobs.getReads().handleTick();
               storeCheck.handleTick();
               processHistory.handleTick();
               commands.handleTick();
@@ -315,6 +316,8 @@ final class Leader {
         if (failed.failure().haltCount() == 0) worker.recordFailedPreparation(context.getNanos());
         listPreparations().forEach(preparation -> preparation.handlePrepareFailed(failed));
       }
+      case Report.SubscribeReads renewal when worker != null ->
+          jobs.renewReadSubscription(worker, renewal);
       case Report.StoreProbePassed passed when worker != null ->
           storeCheck.recordPass(worker, passed.roundNumber());
       case Report.ProbePassed passed when worker != null -> {

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -165,8 +166,7 @@ public final class NettyTransport implements Transport {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(getServerChannelClass())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
@@ -284,7 +284,12 @@ public final class NettyTransport implements Transport {
     }
   }
 
-  private static EventLoopGroup createEventLoops(int threadCount, String name) {
+  /** Returns the type of listening socket for the result of {@link #createEventLoops}. */
+  public static Class<? extends ServerChannel> getServerChannelClass() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public static EventLoopGroup createEventLoops(int threadCount, String name) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, true),

@@ -3,6 +3,7 @@ package dev.weir.runtime.protocol;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.source.RereadHistory;
+import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -129,6 +130,30 @@ public sealed interface Command {
 
   /** Names objects that the store may have lost, so that the next snapshots replace them. */
   record VerifyObjects(List<String> names) implements Command {}
+
+  /** Answers a {@link Report.SubscribeReads}, or follows such an answer. */
+  sealed interface ReadCommand extends Command {
+    String jobName();
+
+    long subscriptionId();
+  }
+
+  /**
+   * Names the latest published checkpoint as of {@code renewalNanos} or later. A part is null if it
+   * is that of the subscription's previous update. Changed routes come with a {@code checkpoint}.
+   */
+  record UpdateReads(
+      String jobName,
+      long subscriptionId,
+      long renewalNanos,
+      @Nullable ReadPlan plan,
+      @Nullable ReadRoutes routes,
+      @Nullable ReadCheckpoint checkpoint)
+      implements ReadCommand {}
+
+  /** Ends a subscription, because the job does not exist or has no published state. */
+  record RefuseReads(String jobName, long subscriptionId, boolean isUnknownJob, String message)
+      implements ReadCommand {}
 
   /** Ends an attempt. */
   record Cancel(AttemptId attempt, boolean deletesLocalFiles) implements Command {}

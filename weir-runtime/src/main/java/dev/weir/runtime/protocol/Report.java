@@ -21,7 +21,8 @@ public sealed interface Report {
       long pid,
       int coreCount,
       long heapBytes,
-      Map<String, List<CachedRange>> cachedRangesByJobId)
+      Map<String, List<CachedRange>> cachedRangesByJobId,
+      String readUrl)
       implements Report {}
 
   /** A standby's first message. It serves only the status. */
@@ -68,6 +69,12 @@ public sealed interface Report {
       Map<String, String> loadFailuresByJobId) {
     public static final int MAX_PEER_COUNT = 8;
   }
+
+  /**
+   * Asks for a job's published checkpoints, at each tick while clients read it. {@code
+   * renewalNanos} is on the worker's clock.
+   */
+  record SubscribeReads(String jobName, long subscriptionId, long renewalNanos) implements Report {}
 
   /** Accepts a {@link Command.Prepare}. */
   record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}

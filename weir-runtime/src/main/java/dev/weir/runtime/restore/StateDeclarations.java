@@ -23,12 +23,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one keyed function declares, found by creating the function without a store. */
 public final class StateDeclarations implements StateRegistry {
   private record Declaration(
       String kind, @Nullable Codec<?> keyCodec, Codec<?> valueCodec, @Nullable Duration retention) {
+    String describeType() {
+      return kind + ": " + valueCodec.getSchema();
+    }
+
     boolean isTable(String name) {
       return TableUpgrade.isTableState(name, valueCodec.getSchema());
     }
@@ -67,7 +72,28 @@ public final class StateDeclarations implements StateRegistry {
       }
     }
     collected.checkStateIds();
+    node.reads().forEach(collected::checkRead);
     return collected;
+  }
+
+  /** A read would find a misspelled state empty, and misread one with another codec. */
+  private void checkRead(String readName, Function<StateRegistry, ?> factory) {
+    StateDeclarations read = new StateDeclarations(node, savedShape);
+    var _ = factory.apply(read);
+    read.declarations.forEach(
+        (name, declaration) -> {
+          Declaration expected = declarations.get(name);
+          if (expected != null && expected.describeType().equals(declaration.describeType()))
+            return;
+          throw new ConfigurationException(
+              "The read %s declares the state %s as %s, but the function %s %s"
+                  .formatted(
+                      readName,
+                      name,
+                      declaration.describeType(),
+                      node.name(),
+                      expected == null ? "has no such state" : "as " + expected.describeType()));
+        });
   }
 
   public Map<String, StateCodecs> listCodecs() {

@@ -1,5 +1,6 @@
 package dev.weir.runtime.security;
 
+import dev.weir.client.internal.ClusterTrustManager;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

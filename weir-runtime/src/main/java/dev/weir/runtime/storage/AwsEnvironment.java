@@ -1,7 +1,7 @@
 package dev.weir.runtime.storage;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.runtime.network.Hosts;
+import dev.weir.client.internal.Hosts;
 import dev.weir.state.storage.StoreRefusedException;
 import java.io.IOException;
 import java.net.URI;

@@ -19,6 +19,7 @@ import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCopy;
+import dev.weir.runtime.read.ReadService;
 import dev.weir.state.StateBackend;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Worker implements AutoCloseable {
   private final WorkerContext context;
   private final Prober prober;
   private final Preloader preloader;
+  private final ReadService reads;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
   private final CacheIndex cacheIndex;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -84,6 +86,16 @@ public final class Worker implements AutoCloseable {
             this::sendReport);
     prober = new Prober(context, machine);
     preloader = new Preloader(context);
+    reads =
+        new ReadService(
+            new ReadService.Context(
+                platform.scheduler(),
+                loop,
+                platform.objects(),
+                stateBackend,
+                new ReadCodeLoader(context.catalog()),
+                leader::sendReport),
+            settings.reads());
     cacheIndex =
         new CacheIndex(settings.cacheDirectory(), platform.scheduler().getBlockingExecutor());
   }
@@ -96,6 +108,10 @@ public final class Worker implements AutoCloseable {
         && findAttempt(restored.attempt()).filter(WorkerAttempt::hasEndOffsets).isPresent())
       sendHeartbeat();
     leader.sendReport(report);
+  }
+
+  public ReadService getReads() {
+    return reads;
   }
 
   public void start() {
@@ -139,6 +155,7 @@ public final class Worker implements AutoCloseable {
 
   private void handleTick() {
     leader.reportIfUnreachable();
+    reads.handleTick();
     attemptsByJobId.values().forEach(WorkerAttempt::handleTick);
     context
         .links()
@@ -268,7 +285,8 @@ public final class Worker implements AutoCloseable {
               context.settings().pid(),
               context.settings().coreCount(),
               context.settings().heapBytes(),
-              cacheIndex.getRangesByJobId()));
+              cacheIndex.getRangesByJobId(),
+              context.settings().reads().url()));
     }
 
     @Override
@@ -290,6 +308,7 @@ public final class Worker implements AutoCloseable {
         case Command.UpdatePeers update -> preloader.updatePeers(update);
         case Command.LoadJob load -> preloader.loadJob(load);
         case Command.RetainJobs retain -> retainJobs(retain.jobIds());
+        case Command.ReadCommand read -> reads.handleCommand(read);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->

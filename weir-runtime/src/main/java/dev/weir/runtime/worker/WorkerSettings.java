@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.runtime.read.ReadSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,17 @@ public record WorkerSettings(
     int coreCount,
     long heapBytes,
     long stagedOutputLimitBytes,
-    @Nullable Path cacheDirectory) {}
+    @Nullable Path cacheDirectory,
+    ReadSettings reads) {
+  /** Creates the settings of a worker that no client can reach. */
+  public WorkerSettings(
+      String name,
+      long pid,
+      int coreCount,
+      long heapBytes,
+      long stagedOutputLimitBytes,
+      @Nullable Path cacheDirectory) {
+    this(
+        name, pid, coreCount, heapBytes, stagedOutputLimitBytes, cacheDirectory, ReadSettings.NONE);
+  }
+}

@@ -49,7 +49,8 @@ public final class RootCache {
     return entries == null ? List.of() : entries.values().stream().map(Entry::root).toList();
   }
 
-  private synchronized @Nullable SnapshotRoot findRoot(String jobId, StateHandle handle) {
+  /** Returns null instead of reading the snapshot store. */
+  public synchronized @Nullable SnapshotRoot findRoot(String jobId, StateHandle handle) {
     Entry entry = entriesByJob.getOrDefault(jobId, Map.of()).get(new Location(handle));
     return entry == null ? null : entry.root();
   }

@@ -8,7 +8,7 @@ import dev.weir.state.table.TemporaryFile.AccessException;
 import java.util.Arrays;
 
 /** Reads a map bucket. An entry is key length, key, value length and value; lengths are varints. */
-final class BucketCursor {
+public final class BucketCursor {
   private final byte[] bytes;
   private final ByteArrayInput input;
   private int entryStart;
@@ -17,9 +17,20 @@ final class BucketCursor {
   private int valueStart;
   private int entryEnd;
 
-  BucketCursor(byte[] bytes) {
+  public BucketCursor(byte[] bytes) {
     this.bytes = bytes;
     input = new ByteArrayInput(bytes);
+  }
+
+  /** Returns the bucket of the map key with {@code hash}. */
+  public static int getBucketIndex(long hash, int bucketCount) {
+    int index = (int) hash & (Integer.highestOneBit(bucketCount) * 2 - 1);
+    return index < bucketCount ? index : getParentIndex(index);
+  }
+
+  /** Returns the bucket from which bucket {@code index} is split. */
+  static int getParentIndex(int index) {
+    return index - Integer.highestOneBit(index);
   }
 
   static int countEntries(byte[] bucket) {
@@ -35,7 +46,7 @@ final class BucketCursor {
     target.writeBytes(value.getArray(), 0, value.getLength());
   }
 
-  boolean advanceEntry() {
+  public boolean advanceEntry() {
     entryStart = entryEnd;
     if (entryStart == bytes.length) return false;
     input.setPosition(entryStart);
@@ -50,7 +61,7 @@ final class BucketCursor {
   }
 
   /** Advances to the entry of {@code key}, or to the end of the bucket. */
-  boolean findEntry(ByteArrayOutput key) {
+  public boolean findEntry(ByteArrayOutput key) {
     while (advanceEntry()) {
       if (Arrays.equals(bytes, keyStart, keyEnd, key.getArray(), 0, key.getLength())) return true;
     }
@@ -75,11 +86,11 @@ final class BucketCursor {
     sorter.addElement(index, bytes, valueStart, entryEnd - valueStart);
   }
 
-  byte[] copyKey() {
+  public byte[] copyKey() {
     return Arrays.copyOfRange(bytes, keyStart, keyEnd);
   }
 
-  byte[] copyValue() {
+  public byte[] copyValue() {
     return Arrays.copyOfRange(bytes, valueStart, entryEnd);
   }
 

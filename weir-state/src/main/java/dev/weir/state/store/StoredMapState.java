@@ -193,18 +193,8 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
     encodedKey.truncateTo(0);
     keyCodec.writeValue(key, encodedKey);
     if (bucketCount == 1) return 0;
-    return getBucketIndex(
+    return BucketCursor.getBucketIndex(
         KeyGroups.hashKey(encodedKey.getArray(), 0, encodedKey.getLength()), bucketCount);
-  }
-
-  private static int getBucketIndex(long hash, int bucketCount) {
-    int index = (int) hash & (Integer.highestOneBit(bucketCount) * 2 - 1);
-    return index < bucketCount ? index : getParentIndex(index);
-  }
-
-  /** Returns the bucket from which bucket {@code index} is split. */
-  private static int getParentIndex(int index) {
-    return index - Integer.highestOneBit(index);
   }
 
   private byte[] readBucket(int index) {
@@ -258,12 +248,12 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   }
 
   private void splitBucket(int newIndex) {
-    int parentIndex = getParentIndex(newIndex);
+    int parentIndex = BucketCursor.getParentIndex(newIndex);
     byte[] parent = readBucket(parentIndex);
     ByteArrayOutput movedEntries = new ByteArrayOutput(parent.length);
     output.truncateTo(0);
     for (BucketCursor cursor = new BucketCursor(parent); cursor.advanceEntry(); ) {
-      boolean moves = getBucketIndex(cursor.hashKey(), newIndex + 1) == newIndex;
+      boolean moves = BucketCursor.getBucketIndex(cursor.hashKey(), newIndex + 1) == newIndex;
       cursor.copyEntry(moves ? movedEntries : output);
     }
     if (movedEntries.getLength() == 0) return;
@@ -274,11 +264,11 @@ final class StoredMapState<K, V> implements SortableMapState<K, V> {
   private void mergeBucket(int lastIndex) {
     byte[] last = readBucket(lastIndex);
     if (last.length == 0) return;
-    byte[] parent = readBucket(getParentIndex(lastIndex));
+    byte[] parent = readBucket(BucketCursor.getParentIndex(lastIndex));
     output.truncateTo(0);
     writeBucket(lastIndex, output);
     output.writeBytes(parent, 0, parent.length);
     output.writeBytes(last, 0, last.length);
-    writeBucket(getParentIndex(lastIndex), output);
+    writeBucket(BucketCursor.getParentIndex(lastIndex), output);
   }
 }

@@ -5,6 +5,8 @@ import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
 import dev.weir.state.WarmedTables;
+import dev.weir.state.read.SnapshotViews;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -62,6 +64,11 @@ final class OwningStateBackend implements StateBackend {
   @Override
   public WarmedTables warmTables(StoreSpec spec, long maxHistoryBytes) throws IOException {
     return backend.warmTables(spec, maxHistoryBytes);
+  }
+
+  @Override
+  public SnapshotViews createViews(String jobId, ObjectStore objects) {
+    return backend.createViews(jobId, objects);
   }
 
   @Override

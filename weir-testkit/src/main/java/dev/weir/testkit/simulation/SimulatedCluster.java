@@ -8,6 +8,7 @@ import dev.weir.runtime.coordinator.CoordinatorSettings;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ProtocolObserver;
 import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.read.ReadSettings;
 import dev.weir.runtime.worker.Worker;
 import dev.weir.runtime.worker.WorkerSettings;
 import dev.weir.state.StateBackend;
@@ -271,6 +272,7 @@ public final class SimulatedCluster implements AutoCloseable {
     process.markCrashed();
     node.process = null;
     node.control = null;
+    node.reads = null;
     node.stateBackend = null;
     node.shutdownAction = CompletableFuture::new;
     network.dropConnections(process, silenceNanos);
@@ -345,7 +347,8 @@ public final class SimulatedCluster implements AutoCloseable {
             settings.coreCount(),
             heapBytesByWorker.getOrDefault(node.name, 6L << 30),
             settings.stagedOutputLimitBytes(),
-            node.disk == null ? null : node.disk.getDirectory());
+            node.disk == null ? null : node.disk.getDirectory(),
+            new ReadSettings(node.name, ReadSettings.DEFAULT_RATE_PER_CORE));
     Worker worker =
         new Worker(
             platform,
@@ -355,6 +358,7 @@ public final class SimulatedCluster implements AutoCloseable {
             new SimulatedMachineProbe(process));
     worker.start();
     node.shutdownAction = worker::shutDown;
+    node.reads = worker.getReads();
   }
 
   /** Releases memory and files. Call it after {@link EventLoop#runScenario} has returned. */

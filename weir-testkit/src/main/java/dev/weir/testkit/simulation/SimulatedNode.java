@@ -1,6 +1,7 @@
 package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.control.ClusterControl;
+import dev.weir.runtime.read.ReadService;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class SimulatedNode {
   @Nullable ClusterControl control;
 
   @Nullable OwningStateBackend stateBackend;
+  @Nullable ReadService reads;
 
   /** Asks the process to stop, as a termination signal does. */
   Supplier<CompletableFuture<Void>> shutdownAction = CompletableFuture::new;

@@ -106,6 +106,12 @@ final class LedgerJob {
                 holder -> holder.payment.account(),
                 Codecs.LONG,
                 PaymentHolder.createCodec(createPaymentCodec(options)))
+            .declareRead(
+                "account",
+                registry -> {
+                  AccountFunction function = new AccountFunction(registry, options);
+                  return request -> function.buildTotals(request.key());
+                })
             .applyFunction("accounts", registry -> new AccountFunction(registry, options));
     accounts
         .getSideOutput(UPDATES)
@@ -279,16 +285,17 @@ final class LedgerJob {
 
     @Override
     public void processCheckpoint(KeyedContext<Long, Transfer> context) {
-      long[] row = {
-        context.getKey(),
-        paymentCount.getValueOrDefault(0L),
-        0,
-        openWindowCount.getValueOrDefault(0L)
-      };
-      hashesByLog.forEachEntry((_, hash) -> row[2] += hash);
-      context.emitRecord(TOTALS, row);
+      context.emitRecord(TOTALS, buildTotals(context.getKey()));
       if (!options.hasReadOnlyCallback())
         context.emitRecord(new Transfer(getBranch(context.getKey()), NO_WINDOW, 1));
+    }
+
+    long[] buildTotals(long account) {
+      long[] row = {
+        account, paymentCount.getValueOrDefault(0L), 0, openWindowCount.getValueOrDefault(0L)
+      };
+      hashesByLog.forEachEntry((_, hash) -> row[2] += hash);
+      return row;
     }
 
     @Override

@@ -87,6 +87,10 @@ public final class WorkerSession {
     cachedRangesByJobId.put(jobId, ranges);
   }
 
+  public String getReadUrl() {
+    return hello.readUrl();
+  }
+
   public long getHeapBytes() {
     return hello.heapBytes();
   }

@@ -1,14 +1,14 @@
-package dev.weir.cli.state;
+package dev.weir.runtime.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -25,26 +25,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a job's own types as JSON, by their fields, so that they need no printing code. */
-final class StateJson {
-  private static final ObjectMapper MAPPER =
-      RecordJson.createMapperBuilder()
-          .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .addModule(
-              new SimpleModule()
-                  .addDeserializer(LocalDate.class, new TextDeserializer<>(LocalDate::parse))
-                  .addDeserializer(Instant.class, new TextDeserializer<>(Instant::parse))
-                  .addSerializer(TemporalAccessor.class, ToStringSerializer.instance)
-                  .addSerializer(TemporalAmount.class, ToStringSerializer.instance))
-          .build();
-
-  static {
-    MAPPER.getSerializerProvider().setNullKeySerializer(new NullKeySerializer());
-  }
+public final class StateJson {
+  private static final ObjectMapper MAPPER = createMapper();
 
   private static final class TextDeserializer<T> extends JsonDeserializer<T> {
     private final Function<String, T> textParser;
@@ -69,32 +51,50 @@ final class StateJson {
 
   private StateJson() {}
 
-  static byte[] formatValue(@Nullable Object value) throws IOException {
+  /** Returns a mapper with its own cache of classes. */
+  public static ObjectMapper createMapper() {
+    ObjectMapper mapper =
+        RecordJson.createMapperBuilder()
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .addModule(
+                new SimpleModule()
+                    .addDeserializer(LocalDate.class, new TextDeserializer<>(LocalDate::parse))
+                    .addDeserializer(Instant.class, new TextDeserializer<>(Instant::parse))
+                    .addSerializer(TemporalAccessor.class, ToStringSerializer.instance)
+                    .addSerializer(TemporalAmount.class, ToStringSerializer.instance))
+            .build();
+    mapper.getSerializerProvider().setNullKeySerializer(new NullKeySerializer());
+    return mapper;
+  }
+
+  /** Returns a mapper that names fields in snake case, like the columns of output streams. */
+  static ObjectMapper createAnswerMapper() {
+    return createMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  }
+
+  public static byte[] formatValue(@Nullable Object value) throws IOException {
     return MAPPER.writeValueAsBytes(value);
   }
 
   /** Returns a generator that separates no top-level values. */
-  static JsonGenerator createGenerator(OutputStream output) throws IOException {
+  public static JsonGenerator createGenerator(OutputStream output) throws IOException {
     return MAPPER.createGenerator(output).setRootValueSeparator(null);
   }
 
-  static JsonParser createParser(String json) throws IOException {
+  public static JsonParser createParser(String json) throws IOException {
     return MAPPER.createParser(json);
   }
 
-  static <T> @Nullable T readValue(JsonParser parser, Class<T> type) throws IOException {
+  public static <T> @Nullable T readValue(JsonParser parser, Class<T> type) throws IOException {
     return MAPPER.readValue(parser, type);
   }
 
-  static JsonNode convertValue(Object value) {
+  public static JsonNode convertValue(Object value) {
     return MAPPER.valueToTree(value);
-  }
-
-  static <T> T parseValue(String json, Class<T> type) throws IOException {
-    try {
-      return MAPPER.readValue(json, type);
-    } catch (JsonProcessingException exception) {
-      throw new IOException("expected a JSON value of the type " + type.getSimpleName(), exception);
-    }
   }
 }

@@ -1,4 +1,4 @@
-package dev.weir.runtime.security;
+package dev.weir.client.internal;
 
 import java.net.Socket;
 import java.security.GeneralSecurityException;
@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Trusts a peer whose certificate the cluster's CA signed directly. It checks no host name: the CA
  * signed exactly one certificate, which all nodes share, so the signature proves membership.
  */
-final class ClusterTrustManager extends X509ExtendedTrustManager {
+public final class ClusterTrustManager extends X509ExtendedTrustManager {
   private final X509Certificate caCertificate;
 
   /** Saves an ECDSA verification in every handshake after the first. */
   private volatile @Nullable X509Certificate verifiedCertificate;
 
-  ClusterTrustManager(X509Certificate caCertificate) {
+  public ClusterTrustManager(X509Certificate caCertificate) {
     this.caCertificate = caCertificate;
   }
 

@@ -1,4 +1,4 @@
-package dev.weir.runtime.network;
+package dev.weir.client.internal;
 
 import java.util.regex.Pattern;
 
