@@ -176,7 +176,10 @@ public final class DownloadQueue {
                 Comparator.comparingDouble(
                     waiting -> (double) waiting.readCount / waiting.table.getByteCount()));
     int remainingBytes = download.table.getByteCount() - download.offset;
-    long affordableBytes = Math.max(1, creditBytes / MIN_RANGE_BYTES) * MIN_RANGE_BYTES;
+    long affordableBytes =
+        Math.max(
+            isIdle ? MAX_RATE_CREDIT_BYTES : MIN_RANGE_BYTES,
+            creditBytes / MIN_RANGE_BYTES * MIN_RANGE_BYTES);
     Range range = new Range(download, (int) Math.min(remainingBytes, affordableBytes));
     if (range.computeCost() > creditBytes && !isIdle) {
       setTimer(rate.computeDelay(range.computeCost() - creditBytes));
