@@ -237,6 +237,17 @@ final class FailureBenchmark extends PacedScenario {
   static void importHistory(
       Testbed testbed, String snapshots, History history, List<String> jobFlags, Report report)
       throws IOException, InterruptedException {
+    importHistory(testbed, Testbed.LAUNCHER, snapshots, history, jobFlags, report);
+  }
+
+  static void importHistory(
+      Testbed testbed,
+      Path launcher,
+      String snapshots,
+      History history,
+      List<String> jobFlags,
+      Report report)
+      throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -252,7 +263,7 @@ final class FailureBenchmark extends PacedScenario {
         .results()
         .forEach(flag -> arguments.add(flag.group().replace(' ', '=')));
     long startNanos = System.nanoTime();
-    testbed.runEngineCommand(arguments);
+    testbed.runEngineCommand(launcher, arguments);
     report.addValue("import_seconds", (System.nanoTime() - startNanos) / 1e9);
   }
 

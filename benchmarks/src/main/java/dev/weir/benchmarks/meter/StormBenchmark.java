@@ -92,7 +92,7 @@ final class StormBenchmark extends PacedScenario {
       jobFlags.addAll(List.of("--parallelism=4", "--checkpoint-interval=1s"));
     report.addValue("scenario", "storm").addValue("meters", meterCount).addValue("rate", rate);
     String snapshots = testbed.startMinio();
-    FailureBenchmark.importHistory(testbed, snapshots, history, jobFlags, report);
+    FailureBenchmark.importHistory(testbed, getLauncher(), snapshots, history, jobFlags, report);
     jobFlags.add("--from-import=" + FailureBenchmark.IMPORT_NAME);
     testbed.delayMinio(storeLatency);
     try (EngineCluster cluster = startCluster(testbed, snapshots)) {
@@ -127,9 +127,12 @@ final class StormBenchmark extends PacedScenario {
             "--worker-memory=4g",
             "--worker-cores=2",
             "--fault-trigger=" + testbed.getRunDirectory().resolve("fault")));
-    Path launcher =
-        checkoutDirectory == null ? Testbed.LAUNCHER : checkoutDirectory.resolve("bin/weir");
-    return new EngineCluster(testbed, launcher, testbed.getEngineDirectory(), workerCount, flags);
+    return new EngineCluster(
+        testbed, getLauncher(), testbed.getEngineDirectory(), workerCount, flags);
+  }
+
+  private Path getLauncher() {
+    return checkoutDirectory == null ? Testbed.LAUNCHER : checkoutDirectory.resolve("bin/weir");
   }
 
   private void measureLoad(
