@@ -87,7 +87,14 @@ final class EngineCluster implements AutoCloseable, LiveEngine.Instance {
   }
 
   void resumeJob(String jobName) throws IOException, InterruptedException {
-    testbed.runClientCommand(launcher, List.of("resume", jobName, "--cluster=" + directory.root()));
+    runCommand("resume", jobName);
+  }
+
+  /** Runs a command of {@code weir} that selects this cluster. */
+  void runCommand(String... arguments) throws IOException, InterruptedException {
+    testbed.runClientCommand(
+        launcher,
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + directory.root())).toList());
   }
 
   ApiClient getClient() {

@@ -85,6 +85,14 @@ final class FailureBenchmark extends PacedScenario {
   List<Fault> faults = List.of(Fault.KILL);
 
   @Option(
+      names = "--operation",
+      paramLabel = "OPERATION",
+      split = ",",
+      description =
+          "restart (all workers in turn), rescale (by a quarter and back), upgrade or leader (SIGSTOP). They follow the faults, or --fault-after.")
+  List<OperationDriver.Operation> operations = List.of();
+
+  @Option(
       names = "--fault-after",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
@@ -126,10 +134,14 @@ final class FailureBenchmark extends PacedScenario {
       long startEpochMillis,
       List<Double> faultSeconds,
       List<Double> closeSeconds,
+      List<OperationDriver.Span> spans,
       long eventCount,
       double cpuSeconds) {
     double getFaultSeconds(int index) {
-      return index < faultSeconds.size() ? faultSeconds.get(index) : Double.POSITIVE_INFINITY;
+      if (index < faultSeconds.size()) return faultSeconds.get(index);
+      return spans.isEmpty()
+          ? Double.POSITIVE_INFINITY
+          : toSeconds(spans.getFirst().startEpochMillis());
     }
 
     List<LagMonitor.Sample> selectSamples(double fromSeconds, double toSeconds) {
@@ -307,6 +319,7 @@ final class FailureBenchmark extends PacedScenario {
             (double)
                 (faultDelay == null ? duration.multipliedBy(2).dividedBy(3) : faultDelay)
                     .toSeconds());
+    OperationDriver driver = new OperationDriver(cluster, operations);
     List<LagMonitor.Sample> samples = new ArrayList<>();
     try (LagMonitor monitor =
         new LagMonitor(input, OutputReader.openOutput(output.toString(), null))) {
@@ -333,12 +346,14 @@ final class FailureBenchmark extends PacedScenario {
         samples.add(sample);
         double cpuSeconds = cluster.sampleCpuSeconds() - startCpuSeconds;
         injector.advanceTo(sample.seconds());
+        if (injector.isDone(sample.seconds())) driver.ensureStarted();
         if (isLoadWritten && sample.lagSeconds() == 0)
           return new Measurement(
               samples,
               startEpochMillis,
               injector.getFaultSeconds(),
               closeSeconds,
+              driver.getSpans(),
               load.get(),
               cpuSeconds);
         if (sample.lagSeconds() > CATCH_UP_TIMEOUT.toSeconds()) {
@@ -390,6 +405,14 @@ final class FailureBenchmark extends PacedScenario {
         .addValue("steady_lag_max", steady.max());
     if (!closeSamples.isEmpty())
       report.addValue("close_lag_max", LagMonitor.Summary.fromSamples(closeSamples).max());
+    for (OperationDriver.Span span : measurement.spans())
+      report.addValue(
+          span.operation().name().toLowerCase(Locale.ROOT) + "_lag_max",
+          LagMonitor.Summary.fromSamples(
+                  measurement.selectSamples(
+                      measurement.toSeconds(span.startEpochMillis()),
+                      measurement.toSeconds(span.endEpochMillis())))
+              .max());
     for (int index = 0; index < faults.size(); index++) {
       double fromSeconds = measurement.getFaultSeconds(index);
       String name = faults.get(index).name().toLowerCase(Locale.ROOT);

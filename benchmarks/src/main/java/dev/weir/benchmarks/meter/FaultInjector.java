@@ -57,6 +57,14 @@ final class FaultInjector {
     return faultSeconds;
   }
 
+  /** Returns whether all faults have happened, and their recoveries have had time to end. */
+  boolean isDone(double seconds) {
+    return faults.isEmpty()
+        ? seconds >= armingSeconds
+        : faultSeconds.size() == faults.size()
+            && seconds >= faultSeconds.getLast() + 2 * RESTART_DELAY_SECONDS;
+  }
+
   void advanceTo(double seconds) throws IOException, ExecutionException, InterruptedException {
     if (faultSeconds.size() == faults.size()) return;
     Fault fault = faults.get(faultSeconds.size());
