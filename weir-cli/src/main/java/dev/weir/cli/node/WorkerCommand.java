@@ -3,7 +3,10 @@ package dev.weir.cli.node;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiTokens;
 import dev.weir.cli.http.ReadServer;
+
+import dev.weir.api.ConfigurationException;
 import dev.weir.cli.run.WarmUpJob;
+import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.worker.Worker;
@@ -46,6 +49,13 @@ public final class WorkerCommand extends ServerCommand {
       description = "Reads of state; HTTPS unless on loopback. Default: a free port.")
   private int readPort;
 
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Read Kafka input from replicas whose broker.rack is this. Default: from leaders.")
+  private @Nullable String zone;
+
   @Mixin private final NodeOptions node = new NodeOptions();
   @Mixin private final WorkerOptions resources = new WorkerOptions();
 
@@ -53,6 +63,10 @@ public final class WorkerCommand extends ServerCommand {
   Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException {
     Ranges.checkPort("--read-port", readPort);
+
+    if (zone != null && zone.isBlank())
+      throw new ConfigurationException("--zone must not be empty");
+    if (zone != null) System.setProperty(KafkaClientConfig.ZONE_PROPERTY, zone);
     Optional<PidFile> directoryLock = lockDirectory();
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);

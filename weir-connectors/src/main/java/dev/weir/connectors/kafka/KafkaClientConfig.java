@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaClientConfig {
   /** No client properties: plaintext without authentication. */
   public static final KafkaClientConfig EMPTY = new KafkaClientConfig("kafka-config", null);
+
+  /** The system property with this process's zone, which is the default of {@code client.rack}. */
+  public static final String ZONE_PROPERTY = "weir.zone";
+
+  private static final String RACK = "client.rack";
 
   /** Properties for which any other value would break a guarantee, or export telemetry. */
   private static final Map<String, String> FIXED_VALUES =
@@ -89,6 +95,11 @@ public final class KafkaClientConfig {
     return new KafkaClientConfig(flagName, file, true);
   }
 
+  /** Returns the rack whose followers a reader may fetch from. */
+  public Optional<String> findRack(KafkaLocation location) throws IOException {
+    return createClient(location, properties -> Optional.ofNullable((String) properties.get(RACK)));
+  }
+
   /**
    * Returns a stock client, or a part of one, that {@code factory} creates from a mutable map of
    * the file's properties, the fixed properties and the location's {@code bootstrap.servers}.
@@ -100,7 +111,8 @@ public final class KafkaClientConfig {
       throws IOException {
     Map<String, Object> properties = loadProperties();
     properties.putAll(FIXED_VALUES);
-    if (readsFromLeaders) properties.remove("client.rack");
+    properties.computeIfAbsent(RACK, _ -> System.getProperty(ZONE_PROPERTY));
+    if (readsFromLeaders) properties.remove(RACK);
     properties.putIfAbsent("client.id", "weir");
     // The library's default is to wait forever for a token endpoint, under a process-wide lock.
     properties.putIfAbsent("sasl.login.connect.timeout.ms", LOGIN_TIMEOUT_MILLIS);

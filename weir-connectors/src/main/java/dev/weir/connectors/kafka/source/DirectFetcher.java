@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -24,7 +25,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends its own Fetch requests to the partitions' leaders, and queues the batches unparsed.
+ * Sends its own Fetch requests to the partitions' leaders, or to the followers that their {@link
+ * ReplicaSelector}s choose, and queues the batches unparsed.
  *
  * <p>Invariant: every request names the topic's id, the leader's epoch and the epoch of the last
  * fetched batch. The broker therefore refuses it, rather than return records, if the topic was
@@ -73,8 +75,13 @@ final class DirectFetcher extends Fetcher {
       throws IOException {
     super(positions, memory, /* fetcherBytes= */ 0, dataListener);
     this.memory = memory;
+    Optional<String> rack = config.findRack(location);
     partitions =
-        queues.stream().map(queue -> new PartitionFetchState(queue, partitionFetchBytes)).toList();
+        queues.stream()
+            .map(
+                queue ->
+                    new PartitionFetchState(queue, partitionFetchBytes, new ReplicaSelector(rack)))
+            .toList();
     long recordBytes =
         Math.min(
             BrokerFetchState.MAX_RESPONSE_RECORD_BYTES, (long) partitionFetchBytes * queues.size());
@@ -102,6 +109,13 @@ final class DirectFetcher extends Fetcher {
     long nowMillis = getNowMillis();
     long wakeMillis =
         receivePool.getRefusedBytes() > 0 ? nowMillis + RECEIVE_RETRY_MILLIS : Long.MAX_VALUE;
+    for (PartitionFetchState partition : partitions) {
+      if (!partition.selector.isOnFollower()) continue;
+      long remainingMillis =
+          ReplicaSelector.MAX_IDLE_MILLIS - partition.measureIdleMillis(nowMillis);
+      if (remainingMillis <= 0) returnToLeader(partition);
+      else wakeMillis = Math.min(wakeMillis, nowMillis + remainingMillis);
+    }
     for (BrokerFetchState broker : brokersByNode.values()) {
       if (broker.pollOverdue(nowMillis)) { // The metadata may name a new leader.
         suspendRequestedPartitions(broker, "broker " + broker.node.id() + " does not answer");
@@ -129,8 +143,8 @@ final class DirectFetcher extends Fetcher {
   @Override
   void handleRewind(PartitionQueue queue) {
     PartitionFetchState partition = partitions.get(queues.indexOf(queue));
-    partition.changeLeader(partition.leader);
-    if (partition.leader == null || partition.isSuspended) {
+    partition.changeReplica(partition.replica);
+    if (partition.replica == null || partition.isSuspended) {
       nextRefreshMillis = Math.min(nextRefreshMillis, getNowMillis() + backoffMillis);
     }
   }
@@ -185,9 +199,7 @@ final class DirectFetcher extends Fetcher {
   private boolean hasIdlePartition() {
     long nowMillis = getNowMillis();
     for (PartitionFetchState partition : partitions) {
-      if (!partition.queue.hasBacklog()
-          && !partition.position.isFinished()
-          && nowMillis - partition.lastBatchMillis >= IDLE_REFRESH_MILLIS) return true;
+      if (partition.measureIdleMillis(nowMillis) >= IDLE_REFRESH_MILLIS) return true;
     }
     return false;
   }
@@ -225,14 +237,17 @@ final class DirectFetcher extends Fetcher {
   private void assignLeader(
       PartitionFetchState partition, @Nullable Leader leader, @Nullable String failure) {
     if (leader != null && leader.epoch() >= partition.currentLeaderEpoch) {
-      BrokerFetchState broker =
-          brokersByNode.computeIfAbsent(leader.broker(), BrokerFetchState::new);
-      if (!broker.equals(partition.leader)) {
-        partition.changeLeader(broker);
+      long nowMillis = getNowMillis();
+      Node node =
+          partition.selector.selectReplica(
+              leader, partition.measureIdleMillis(nowMillis), nowMillis);
+      BrokerFetchState broker = brokersByNode.computeIfAbsent(node, BrokerFetchState::new);
+      if (!broker.equals(partition.replica)) {
+        partition.changeReplica(broker);
       }
       partition.currentLeaderEpoch = leader.epoch();
       partition.isSuspended = false;
-    } else if (partition.leader == null || partition.isSuspended) {
+    } else if (partition.replica == null || partition.isSuspended) {
       suspendPartition(
           partition,
           leader == null
@@ -242,14 +257,24 @@ final class DirectFetcher extends Fetcher {
     }
   }
 
+  private void returnToLeader(PartitionFetchState partition) {
+    partition.changeReplica(
+        brokersByNode.computeIfAbsent(
+            partition.selector.leaveFollower(getNowMillis()), BrokerFetchState::new));
+  }
+
   private void suspendPartition(PartitionFetchState partition, @Nullable String cause) {
+    if (partition.selector.isOnFollower()) {
+      returnToLeader(partition);
+      return;
+    }
     partition.isSuspended = true;
     recordFailure(partition.queue, cause);
     nextRefreshMillis = Math.min(nextRefreshMillis, getNowMillis() + backoffMillis);
   }
 
   private void suspendRequestedPartitions(BrokerFetchState broker, @Nullable String cause) {
-    for (PartitionFetchState partition : broker.getRequestedPartitions()) {
+    for (PartitionFetchState partition : List.copyOf(broker.getRequestedPartitions())) {
       suspendPartition(partition, cause);
     }
   }
@@ -314,20 +339,21 @@ final class DirectFetcher extends Fetcher {
     try {
       if (FetchResponse.recordsSize(result) > 0) {
         divergenceCheck.verifyChecksums(
-            describeLeader(partition),
+            describeReplica(partition),
             partition.position.toPosition(),
-            client.countConnections(Objects.requireNonNull(partition.leader).node));
+            client.countConnections(Objects.requireNonNull(partition.replica).node));
       }
       boolean hasBatches = partition.queueBatches(result, memory);
       // The first partition with records gets a whole batch, whatever the size limits are.
       if (!hasBatches && !hasEarlierRecords && offset < result.lastStableOffset()) {
-        partition.queue.recordFailure(InputFailures.describeMissingBatch(offset));
-      } else {
-        partition.queue.clearFailure();
+        throw new IOException(InputFailures.describeMissingBatch(offset));
       }
+      partition.queue.clearFailure();
       return hasBatches;
-    } catch (IOException exception) {
-      partition.queue.recordFailure(String.valueOf(exception.getMessage()));
+    } catch (IOException | JobHaltedException exception) {
+      if (partition.selector.isOnFollower()) returnToLeader(partition);
+      else if (exception instanceof JobHaltedException halt) throw halt;
+      else partition.queue.recordFailure(String.valueOf(exception.getMessage()));
       return false;
     }
   }
@@ -340,6 +366,11 @@ final class DirectFetcher extends Fetcher {
     ReadPosition position = partition.position;
     String topicName = position.getTopicName();
     Errors error = Errors.forCode(result.errorCode());
+    if (partition.selector.isOnFollower()
+        && (error != Errors.NONE || FetchResponse.isDivergingEpoch(result))) {
+      returnToLeader(partition);
+      return false;
+    }
     switch (error) {
       case NONE -> {
         if (FetchResponse.isDivergingEpoch(result)) {
@@ -377,7 +408,7 @@ final class DirectFetcher extends Fetcher {
     KafkaPosition position = partition.position.toPosition();
     try {
       divergenceCheck.verifyEpochEnd(
-          describeLeader(partition),
+          describeReplica(partition),
           position,
           new TopicInspector.EpochEnd(end.epoch(), end.endOffset()));
       partition.replaceCompactedEpoch(end.epoch());
@@ -386,11 +417,14 @@ final class DirectFetcher extends Fetcher {
     }
   }
 
-  /** Returns metadata with only the leader that has answered for {@code partition}. */
-  private static TopicMetadata describeLeader(PartitionFetchState partition) {
+  /** Returns metadata whose only leader is the replica that has answered for {@code partition}. */
+  private static TopicMetadata describeReplica(PartitionFetchState partition) {
     KafkaPosition position = partition.position.toPosition();
     Leader leader =
-        new Leader(Objects.requireNonNull(partition.leader).node, partition.currentLeaderEpoch);
+        new Leader(
+            Objects.requireNonNull(partition.replica).node,
+            partition.currentLeaderEpoch,
+            List.of());
     return new TopicMetadata(
         position.topic(),
         position.partition() + 1,

@@ -24,7 +24,7 @@ final class DivergenceCheck {
   private record Match(int leaderEpoch, int recordEpoch, long endOffset) {}
 
   /** Changes whenever a partition's log may have been replaced. */
-  private record Session(int leaderEpoch, long connectionCount) {}
+  private record Session(int brokerId, int leaderEpoch, long connectionCount) {}
 
   private final TopicInspector inspector;
   private final Map<Integer, Integer> endLeaderEpochsByPartition = new HashMap<>();
@@ -45,8 +45,8 @@ final class DivergenceCheck {
   void verifyChecksums(TopicMetadata metadata, KafkaPosition position, long connectionCount)
       throws IOException {
     int partition = position.partition();
-    Session session =
-        new Session(inspector.getLeader(metadata, partition).epoch(), connectionCount);
+    Leader leader = inspector.getLeader(metadata, partition);
+    Session session = new Session(leader.broker().id(), leader.epoch(), connectionCount);
     if (session.equals(verifiedSessionsByPartition.get(partition))) return;
     verifyChecksum(metadata, partition, position.offset(), position.lastBatch());
     verifyChecksum(metadata, partition, position.endOffset(), position.endBatch());

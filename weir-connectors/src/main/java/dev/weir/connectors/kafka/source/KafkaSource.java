@@ -31,9 +31,9 @@ public final class KafkaSource<T> implements Source<T> {
   private static final String DIRECT_READER = "direct";
 
   /**
-   * Reads through the stock {@code KafkaConsumer}, which also supports brokers before Kafka 3.1,
-   * record formats before 0.11 and fetching from followers. It is off by default because it takes
-   * several times the CPU; turn it on for one of those needs. See journal/kafka-reader.md.
+   * Reads through the stock {@code KafkaConsumer}, which also supports brokers before Kafka 3.1 and
+   * record formats before 0.11. It is off by default because it takes several times the CPU; turn
+   * it on for one of those needs. See journal/kafka-reader.md.
    */
   private static final String CONSUMER_READER = "consumer";
 

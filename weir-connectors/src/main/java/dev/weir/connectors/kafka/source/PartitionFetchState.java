@@ -18,7 +18,10 @@ final class PartitionFetchState {
   final PartitionQueue queue;
   final ReadPosition position;
 
-  @Nullable BrokerFetchState leader;
+  final ReplicaSelector selector;
+
+  /** The broker that gets the fetches: the leader, or a follower that {@link #selector} chose. */
+  @Nullable BrokerFetchState replica;
 
   /** The highest leader epoch seen. Metadata with a lower one is stale. */
   int currentLeaderEpoch;
@@ -35,7 +38,8 @@ final class PartitionFetchState {
   private int nextBatchBytes;
   private @Nullable CompactedEpoch compactedEpoch;
 
-  PartitionFetchState(PartitionQueue queue, int fetchBytes) {
+  PartitionFetchState(PartitionQueue queue, int fetchBytes, ReplicaSelector selector) {
+    this.selector = selector;
     this.queue = queue;
     this.fetchBytes = fetchBytes;
     position = queue.getFetchPosition();
@@ -43,6 +47,11 @@ final class PartitionFetchState {
     topicId = start.topic().topicId();
     topicName = start.topic().topicName();
     currentLeaderEpoch = Math.max(start.leaderEpoch(), start.endLeaderEpoch());
+  }
+
+  /** Returns the time since the last batch, or 0 while the broker is known to have more. */
+  long measureIdleMillis(long nowMillis) {
+    return queue.hasBacklog() || position.isFinished() ? 0 : nowMillis - lastBatchMillis;
   }
 
   boolean isFetchable() {
@@ -100,14 +109,14 @@ final class PartitionFetchState {
     return true;
   }
 
-  /** Moves the partition to {@code newLeader}. The old leader's pending response is ignored. */
-  void changeLeader(@Nullable BrokerFetchState newLeader) {
-    if (leader != null) {
-      leader.removePartition(this);
+  /** Moves the partition to {@code newReplica}. The old one's pending response is ignored. */
+  void changeReplica(@Nullable BrokerFetchState newReplica) {
+    if (replica != null) {
+      replica.removePartition(this);
     }
-    leader = newLeader;
-    if (newLeader != null) {
-      newLeader.addPartition(this);
+    replica = newReplica;
+    if (newReplica != null) {
+      newReplica.addPartition(this);
     }
   }
 }

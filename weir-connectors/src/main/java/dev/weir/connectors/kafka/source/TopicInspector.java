@@ -430,7 +430,10 @@ final class TopicInspector {
       if (broker != null) {
         int epoch =
             response.hasReliableLeaderEpochs() ? partition.leaderEpoch() : KafkaPosition.NO_EPOCH;
-        leadersByPartition.put(partition.partitionIndex(), new Leader(broker, epoch));
+        List<Node> inSyncReplicas =
+            partition.isrNodes().stream().map(brokersById::get).filter(Objects::nonNull).toList();
+        leadersByPartition.put(
+            partition.partitionIndex(), new Leader(broker, epoch, inSyncReplicas));
       }
     }
     return new TopicMetadata(

@@ -16,5 +16,6 @@ record TopicMetadata(
     List<Node> brokers,
     Map<Integer, Leader> leadersByPartition,
     @Nullable String unconfirmedCause) {
-  record Leader(Node broker, int epoch) {}
+  /** {@code inSyncReplicas} are those of {@code epoch}, and include the leader. */
+  record Leader(Node broker, int epoch, List<Node> inSyncReplicas) {}
 }
