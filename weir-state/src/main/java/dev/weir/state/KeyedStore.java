@@ -2,6 +2,7 @@ package dev.weir.state;
 
 import dev.weir.api.codec.Codec;
 import dev.weir.api.state.StateRegistry;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,15 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
    * mark is due, and otherwise null.
    */
   @Nullable PendingSnapshot continueSnapshot();
+
+  /**
+   * Makes {@link #close} leave the rows in memory, and gives them then. There are none if the store
+   * was used after its latest uploaded snapshot, or if not all rows were in memory. Any thread may
+   * call it, once.
+   */
+  default CompletableFuture<Optional<DetachedRows>> retainRows() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /** Releases the store. Safe while an upload or load is running, which may then fail. */
   @Override

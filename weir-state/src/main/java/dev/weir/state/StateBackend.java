@@ -4,6 +4,7 @@ import dev.weir.state.read.SnapshotViews;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the stores of one worker, which share its memory budget and local disk cache. Thread-safe.
@@ -11,6 +12,16 @@ import java.util.List;
 public interface StateBackend extends AutoCloseable {
   /** Restores a store, far enough to process records. Blocks. */
   KeyedStore openStore(StoreSpec spec) throws IOException;
+
+  /**
+   * Restores a store, and takes the ownership of {@code rows}. They must be from this backend, for
+   * the same key groups, and of the restored snapshot or of one that has led to it within one
+   * epoch. Only the changes since then are read, if the snapshot still has them apart.
+   */
+  default KeyedStore openStore(StoreSpec spec, @Nullable DetachedRows rows) throws IOException {
+    if (rows != null) rows.close();
+    return openStore(spec);
+  }
 
   /** Makes a later {@link #openStore} of similar state faster, with bounded work. Blocks. */
   default void rehearseRestore(StoreSpec spec) throws IOException {}

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps state in off-heap rows over immutable tables in the snapshot store; see docs/state.md. It
@@ -74,9 +75,14 @@ public final class TieredStateBackend implements StateBackend {
 
   @Override
   public KeyedStore openStore(StoreSpec spec) throws IOException {
+    return openStore(spec, null);
+  }
+
+  @Override
+  public KeyedStore openStore(StoreSpec spec, @Nullable DetachedRows rows) throws IOException {
     resources.restoringCount().incrementAndGet();
     try {
-      return TieredStore.openStore(spec, resources);
+      return TieredStore.openStore(spec, resources, rows);
     } finally {
       resources.restoringCount().decrementAndGet();
     }

@@ -30,4 +30,11 @@ class StoreModelTest {
       throws IOException {
     new StoreSimulation(seed, cacheDirectory).enableStepSpills().runCheckpoints(20);
   }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void matchesModelWithRowsFromEarlierStores(long seed, @TempDir Path cacheDirectory)
+      throws IOException {
+    new StoreSimulation(seed, cacheDirectory).enableSwitches().runCheckpoints(20);
+  }
 }

@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -49,6 +51,12 @@ final class StoreSimulation {
   private long checkpoint;
   private boolean isInterleaving;
   private boolean hasStepSpills;
+  private boolean hasSwitches;
+
+  /** The rows for the next restart, of recent checkpoints of this epoch. */
+  private final Map<KeyGroupRange, DetachedRows> warmRows = new LinkedHashMap<>();
+
+  private int plannedParallelism;
 
   StoreSimulation(long seed, Path cacheDirectory) {
     this.cacheDirectory = cacheDirectory;
@@ -73,6 +81,12 @@ final class StoreSimulation {
     return this;
   }
 
+  /** Loads rows ahead of restarts, and lets stores take over the rows of their predecessors. */
+  StoreSimulation enableSwitches() {
+    hasSwitches = true;
+    return this;
+  }
+
   void runCheckpoints(int checkpointCount) throws IOException {
     try {
       restartJob();
@@ -83,6 +97,7 @@ final class StoreSimulation {
           runOperations();
         }
         if (!takeCheckpoint()) restartJob();
+        else if (hasSwitches) prepareSwitch();
       }
       verifyAllKeys();
       restartJob();
@@ -90,16 +105,61 @@ final class StoreSimulation {
       verifySummaries();
       fireTimers(Long.MAX_VALUE, false);
     } finally {
+      closeWarmRows();
       tasks.forEach(task -> task.store().close());
       backend.close();
     }
     assertThat(backend.getNativeByteCount()).isZero();
   }
 
+  private void prepareSwitch() throws IOException {
+    if (plannedParallelism == 0)
+      plannedParallelism = random.nextBoolean() ? tasks.size() : 1 + random.nextInt(5);
+    for (int index = 0; index < plannedParallelism; index++) {
+      if (random.nextInt(3) == 0) continue;
+      StoreSpec spec = createSpec(index, plannedParallelism);
+      detachRows(backend.openStore(spec, warmRows.remove(spec.keyGroups())), spec.keyGroups());
+    }
+    if (random.nextInt(5) != 0) return;
+    restartJob();
+    verifyAllKeys();
+  }
+
+  private void detachRows(KeyedStore store, KeyGroupRange range) {
+    CompletableFuture<Optional<DetachedRows>> rows = store.retainRows();
+    store.close();
+    rows.resultNow().map(detached -> warmRows.put(range, detached)).ifPresent(DetachedRows::close);
+  }
+
+  private void closeWarmRows() {
+    warmRows.values().forEach(DetachedRows::close);
+    warmRows.clear();
+    plannedParallelism = 0;
+  }
+
+  private StoreSpec createSpec(int index, int parallelism) {
+    KeyGroupRange range = KeyGroups.getRange(index, parallelism);
+    List<StateHandle> handles =
+        savedHandles.stream().filter(handle -> handle.keyGroups().overlapsRange(range)).toList();
+    return new StoreSpec(
+        "job",
+        objects,
+        "t" + index,
+        range,
+        new ObjectNames.Namer(epoch, "nonce"),
+        checkpoint + 1,
+        handles);
+  }
+
   private void restartJob() throws IOException {
     List<TestTask> oldTasks = List.copyOf(tasks);
     tasks.clear();
-    if (backend == null || random.nextInt(3) == 0) {
+    for (int index = 0; hasSwitches && index < oldTasks.size(); index++) {
+      if (random.nextBoolean())
+        detachRows(oldTasks.get(index).store(), KeyGroups.getRange(index, oldTasks.size()));
+    }
+    if (backend == null || random.nextInt(hasSwitches ? 8 : 3) == 0) {
+      closeWarmRows();
       oldTasks.forEach(task -> task.store().close());
       if (backend != null) backend.close();
       StateSettings settings =
@@ -117,25 +177,16 @@ final class StoreSimulation {
         savedHandles.isEmpty() || random.nextBoolean()
             ? 1 + random.nextInt(5)
             : savedHandles.size();
+    if (plannedParallelism > 0) parallelism = plannedParallelism;
     for (int index = 0; index < parallelism; index++) {
-      KeyGroupRange range = KeyGroups.getRange(index, parallelism);
-      List<StateHandle> handles =
-          savedHandles.stream().filter(handle -> handle.keyGroups().overlapsRange(range)).toList();
-      StoreSpec spec =
-          new StoreSpec(
-              "job",
-              objects,
-              "t" + index,
-              range,
-              new ObjectNames.Namer(epoch, "nonce"),
-              checkpoint + 1,
-              handles);
-      tasks.add(TestTask.declareStates(backend.openStore(spec)));
+      StoreSpec spec = createSpec(index, parallelism);
+      tasks.add(TestTask.declareStates(backend.openStore(spec, warmRows.remove(spec.keyGroups()))));
       if (hasStepSpills)
         TestStores.enableStepSpills(
             tasks.getLast().store(), () -> checkpoint + 1, this::uploadStepSpill);
     }
     oldTasks.forEach(task -> task.store().close());
+    closeWarmRows();
     models = copyModels(savedModels);
     dueKeys.clear();
     watermark = savedWatermark;

@@ -61,15 +61,16 @@ public final class MemoryBudget {
    * stop counting; otherwise their successors would evict rows for no reason.
    */
   public synchronized Account openAccount(String jobId, long epoch) {
+    Account account = new Account(jobId);
+    account.reopenAccount(epoch);
+    return account;
+  }
+
+  private void closeEarlierAccounts(String jobId, long epoch) {
     accounts.stream()
         .filter(account -> account.epoch < epoch && account.jobId.equals(jobId))
         .toList()
         .forEach(Account::closeAccount);
-    Account account = new Account(jobId, epoch);
-    accounts.add(account);
-    accountCount = accounts.size();
-    applyChangeLimit();
-    return account;
   }
 
   public long getLimitBytes() {
@@ -104,20 +105,34 @@ public final class MemoryBudget {
   /** One store's part of the budget. */
   public final class Account {
     private final String jobId;
-    private final long epoch;
-    private final JobChanges jobChanges;
+    private long epoch;
+    private JobChanges jobChanges = new JobChanges();
     private long ownUsedBytes;
     private long ownChangedBytes;
     private long ownCopyBytes;
     private long ownEvictedMarkBytes;
     private long reservedBytes;
     private volatile boolean hasAllocated;
-    private boolean isClosed;
+    private boolean isClosed = true;
 
-    private Account(String jobId, long epoch) {
+    private Account(String jobId) {
       this.jobId = jobId;
-      this.epoch = epoch;
-      jobChanges = changesByJobId.computeIfAbsent(jobId, _ -> new JobChanges());
+    }
+
+    /** Like {@link #openAccount}, for a store that takes over this account's allocations. */
+    public void reopenAccount(long newEpoch) {
+      synchronized (MemoryBudget.this) {
+        closeAccount();
+        closeEarlierAccounts(jobId, newEpoch);
+        epoch = newEpoch;
+        jobChanges = changesByJobId.computeIfAbsent(jobId, _ -> new JobChanges());
+        isClosed = false;
+        usedBytes = usedBytes + ownUsedBytes;
+        copyBytes = copyBytes + ownCopyBytes;
+        accounts.add(this);
+        accountCount = accounts.size();
+        applyChangeLimit();
+      }
     }
 
     /** Returns whether this account has allocated since the last call. */

@@ -57,6 +57,7 @@ final class HotTree {
 
   HotTree(
       int treeId,
+      RowTable table,
       MemoryBudget.Account account,
       ColdReader coldReader,
       DroppedStates droppedStates) {
@@ -64,7 +65,7 @@ final class HotTree {
     this.treeId = treeId;
     this.account = account;
     this.coldReader = coldReader;
-    table = new RowTable(account);
+    this.table = table;
     evictedMarks = new EvictedMarks(account);
     deletedRows = table.createArena();
   }
@@ -328,8 +329,8 @@ final class HotTree {
         retiredSequence);
   }
 
+  /** Releases all but the table. */
   void closeTree() {
-    table.closeTable();
     evictedMarks.closeTable();
     deletedRows.releaseReference();
     if (copiedRows != null) copiedRows.releaseReference();

@@ -4,6 +4,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
+import dev.weir.state.DetachedRows;
 import dev.weir.state.HashRange;
 import dev.weir.state.KeyPage;
 import dev.weir.state.KeyedStore;
@@ -31,8 +32,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,18 +87,26 @@ public final class TieredStore implements KeyedStore {
   private long watermark = Long.MIN_VALUE;
   private boolean isExpirySuspended;
   private long reportedChangedBytes;
-  private boolean isClosed;
 
-  private TieredStore(StoreSpec spec, SharedResources resources, RestoredState restored) {
-    account = resources.memoryBudget().openAccount(spec.jobId(), spec.namer().epoch());
+  /** Whether a key was selected, other than read-only, since the latest barrier or the restore. */
+  private boolean isUsed;
+
+  private final AtomicReference<@Nullable CompletableFuture<Optional<DetachedRows>>> retainedRows =
+      new AtomicReference<>();
+  private volatile boolean isClosed;
+
+  private TieredStore(
+      StoreSpec spec, SharedResources resources, RestoredState restored, HotRows rows) {
+    account = rows.account();
     schemas = spec.schemas();
     DroppedStates droppedStates = new DroppedStates(restored.states(), schemas.droppedNames());
     writer = new SnapshotWriter(spec, resources, account, restored.runs(), droppedStates);
     coldReader = new ColdReader(writer, resources.lookupExecutor(), resources.restoreExecutor());
     catalog = new StateCatalog(restored.states(), schemas.droppedNames());
-    keyTree = new HotTree(Run.KEY_TREE, account, coldReader, droppedStates);
+    keyTree = new HotTree(Run.KEY_TREE, rows.keyTable(), account, coldReader, droppedStates);
     keyTable = keyTree.getTable();
-    timerTree = new HotTree(Run.TIMER_TREE, account, coldReader, DroppedStates.NONE);
+    timerTree =
+        new HotTree(Run.TIMER_TREE, rows.timerTable(), account, coldReader, DroppedStates.NONE);
     selection = new KeySelection(keyTree, this::spillWithinStep);
     scanContext =
         new BucketScan.Context(
@@ -108,15 +119,26 @@ public final class TieredStore implements KeyedStore {
   }
 
   /** Loads the key tree and the timers if they fit into memory. The rest is read on demand. */
-  public static TieredStore openStore(StoreSpec spec, SharedResources resources)
+  public static TieredStore openStore(
+      StoreSpec spec, SharedResources resources, @Nullable DetachedRows detached)
       throws IOException {
-    RestoredState restored = RestoredState.loadRoots(spec, resources);
+    RestoredState restored;
+    try {
+      restored = RestoredState.loadRoots(spec, resources);
+    } catch (IOException | RuntimeException failure) {
+      if (detached != null) detached.close();
+      throw failure;
+    }
+    HotRows rows =
+        detached == null
+            ? HotRows.createEmpty(spec, resources)
+            : ((HotRows) detached).advanceTo(spec, restored);
     Set<Integer> oversizedTreeIds = new HashSet<>();
-    while (true) {
-      TieredStore store = new TieredStore(spec, resources, restored);
+    for (; ; rows = HotRows.createEmpty(spec, resources)) {
+      TieredStore store = new TieredStore(spec, resources, restored, rows);
       boolean isLoaded = false;
       try {
-        isLoaded = store.loadHotTier(restored, resources, oversizedTreeIds, Long.MAX_VALUE);
+        isLoaded = store.loadHotTier(restored, rows, resources, oversizedTreeIds, Long.MAX_VALUE);
         if (isLoaded) return store;
         // The estimate assumes that all key groups have the same size.
         boolean hasMoreKeyBytes =
@@ -133,21 +155,25 @@ public final class TieredStore implements KeyedStore {
   static void loadAndDiscardRows(StoreSpec spec, SharedResources resources, long maxRowBytes)
       throws IOException {
     RestoredState restored = RestoredState.loadRoots(spec, resources);
-    try (TieredStore store = new TieredStore(spec, resources, restored)) {
-      var _ = store.loadHotTier(restored, resources, Set.of(), maxRowBytes);
+    HotRows rows = HotRows.createEmpty(spec, resources);
+    try (TieredStore store = new TieredStore(spec, resources, restored, rows)) {
+      var _ = store.loadHotTier(restored, rows, resources, Set.of(), maxRowBytes);
     }
   }
 
   /** Returns false if the rows exceed their estimate and do not fit. The store is then unusable. */
   private boolean loadHotTier(
       RestoredState restored,
+      HotRows loaded,
       SharedResources resources,
       Set<Integer> oversizedTreeIds,
       long maxRowBytes)
       throws IOException {
     List<Run> runs = new ArrayList<>();
     List<Run> keyRuns = coldReader.getRuns(Run.KEY_TREE);
-    if (keyRuns.isEmpty()
+    if (!loaded.keyRuns().isEmpty()) {
+      runs.addAll(keyRuns);
+    } else if (keyRuns.isEmpty()
         || (!oversizedTreeIds.contains(Run.KEY_TREE)
             && account.tryReserveBytes(restored.estimateKeyBytes()))) {
       runs.addAll(keyRuns);
@@ -158,7 +184,9 @@ public final class TieredStore implements KeyedStore {
     }
     List<Run> timerRuns = coldReader.getRuns(Run.TIMER_TREE);
     RowTable timerTable = timerTree.getTable();
-    if (timerRuns.isEmpty()
+    if (!loaded.timerRuns().isEmpty()) {
+      runs.addAll(timerRuns);
+    } else if (timerRuns.isEmpty()
         || (!oversizedTreeIds.contains(Run.TIMER_TREE)
             && account.tryReserveBytes(restored.estimateTimerBytes()))) {
       runs.addAll(timerRuns);
@@ -166,6 +194,8 @@ public final class TieredStore implements KeyedStore {
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }
+    runs.removeAll(loaded.keyRuns());
+    runs.removeAll(loaded.timerRuns());
     BooleanSupplier exceedsMemory =
         () ->
             account.hasExceededReservation()
@@ -235,6 +265,7 @@ public final class TieredStore implements KeyedStore {
 
   @Override
   public void selectPrefetchedKey(int index) {
+    isUsed = true;
     if (selection.trySelectPrefetchedRow(index)) return;
     prepareSelection();
     selection.selectBatchKey(index);
@@ -242,6 +273,7 @@ public final class TieredStore implements KeyedStore {
 
   @Override
   public void selectKey(byte[] bytes, int offset, int length) {
+    isUsed = true;
     prepareSelection();
     selection.selectKey(bytes, offset, length);
   }
@@ -327,6 +359,7 @@ public final class TieredStore implements KeyedStore {
   @Override
   public boolean selectDueTimer(long dueWatermark) {
     if (!timers.removeDueTimer(dueWatermark, selection.getKey())) return false;
+    isUsed = true;
     prepareSelection();
     selection.forgetRow();
     return true;
@@ -344,6 +377,7 @@ public final class TieredStore implements KeyedStore {
 
   @Override
   public boolean selectMarkedKey() {
+    isUsed |= !hasOpenSnapshot;
     prepareSelection();
     return selection.selectMarkedKey(/* isDue= */ hasOpenSnapshot);
   }
@@ -422,6 +456,7 @@ public final class TieredStore implements KeyedStore {
     freezeChanges(checkpoint, /* isSpill= */ false);
     keyTree.makeMarksDue();
     hasOpenSnapshot = true;
+    isUsed = false;
     reportedChangedBytes = 0;
     account.setChangedBytes(0);
   }
@@ -500,6 +535,23 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
+  public CompletableFuture<Optional<DetachedRows>> retainRows() {
+    CompletableFuture<Optional<DetachedRows>> result = new CompletableFuture<>();
+    retainedRows.set(result);
+    if (isClosed && retainedRows.getAndSet(null) != null) result.complete(Optional.empty());
+    return result;
+  }
+
+  /** Returns whether the tables hold all entries of the runs, and nothing else. */
+  private boolean isAtSnapshot() {
+    return !isUsed
+        && !hasOpenSnapshot
+        && coldReader.getDurableSequence() == sequence
+        && keyTree.isResident()
+        && timerTree.isResident();
+  }
+
+  @Override
   public void close() {
     if (isClosed) return;
     isClosed = true;
@@ -510,7 +562,16 @@ public final class TieredStore implements KeyedStore {
     timers.closeQueue();
     timeMaps.forEach(StoredTimeMapState::closeTables);
     if (frozenState != null) frozenState.trees().forEach(tree -> tree.rows().releaseReference());
-    account.closeAccount();
-    account.trimAllocator();
+    HotRows rows =
+        new HotRows(
+            account,
+            keyTable,
+            coldReader.getRuns(Run.KEY_TREE),
+            timerTree.getTable(),
+            coldReader.getRuns(Run.TIMER_TREE));
+    CompletableFuture<Optional<DetachedRows>> receiver = retainedRows.getAndSet(null);
+    boolean isRetained = receiver != null && isAtSnapshot();
+    if (!isRetained) rows.close();
+    if (receiver != null) receiver.complete(isRetained ? Optional.of(rows) : Optional.empty());
   }
 }

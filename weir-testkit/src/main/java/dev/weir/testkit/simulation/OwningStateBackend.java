@@ -1,5 +1,6 @@
 package dev.weir.testkit.simulation;
 
+import dev.weir.state.DetachedRows;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
@@ -12,15 +13,39 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Closes its stores with itself, because a simulated crash does not free their native memory. */
 final class OwningStateBackend implements StateBackend {
   private final TieredStateBackend backend;
   private final Map<KeyedStore, StoreSpec> openStores = new LinkedHashMap<>();
   private final Map<String, Long> latestEpochsByJobId = new HashMap<>();
+  private final Set<OwnedRows> detachedRows = new LinkedHashSet<>();
+
+  /** Fails if it is used after its ownership has passed on. */
+  private final class OwnedRows implements DetachedRows {
+    private final DetachedRows rows;
+
+    OwnedRows(DetachedRows rows) {
+      this.rows = rows;
+      detachedRows.add(this);
+    }
+
+    DetachedRows releaseRows() {
+      if (!detachedRows.remove(this)) throw new AssertionError("Detached rows have two owners");
+      return rows;
+    }
+
+    @Override
+    public void close() {
+      releaseRows().close();
+    }
+  }
 
   OwningStateBackend(TieredStateBackend backend) {
     this.backend = backend;
@@ -39,7 +64,13 @@ final class OwningStateBackend implements StateBackend {
 
   @Override
   public KeyedStore openStore(StoreSpec spec) throws IOException {
-    KeyedStore store = backend.openStore(spec);
+    return openStore(spec, null);
+  }
+
+  @Override
+  public KeyedStore openStore(StoreSpec spec, @Nullable DetachedRows rows) throws IOException {
+    KeyedStore store =
+        backend.openStore(spec, rows == null ? null : ((OwnedRows) rows).releaseRows());
     openStores.put(store, spec);
     latestEpochsByJobId.merge(spec.jobId(), spec.namer().epoch(), Math::max);
     return (KeyedStore)
@@ -48,6 +79,8 @@ final class OwningStateBackend implements StateBackend {
             new Class<?>[] {KeyedStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals("close")) openStores.remove(store);
+              if (method.getName().equals("retainRows"))
+                return store.retainRows().thenApply(retained -> retained.map(OwnedRows::new));
               try {
                 return method.invoke(store, arguments);
               } catch (InvocationTargetException exception) {
@@ -89,6 +122,7 @@ final class OwningStateBackend implements StateBackend {
   @Override
   public void close() {
     openStores.keySet().forEach(KeyedStore::close);
+    List.copyOf(detachedRows).forEach(OwnedRows::close);
     backend.close();
   }
 }
