@@ -46,6 +46,10 @@ byte pendingIds[2];
 #define own ownRecords[index]
 #define pending pendingIds[index]
 
+/* The epoch that each coordinator has ended by a planned switch, if the next one is its current one. */
+byte retiredEpochs[2];
+#define retired retiredEpochs[index]
+
 /* Manifests: the preceding checkpoint, and the state objects that a checkpoint references. */
 byte parent[ID_COUNT];
 int stateReferences[ID_COUNT];
@@ -104,6 +108,12 @@ inline copyRecord(target, source) {
 #define NEXT_PUBLICATION (own.unpublished0 == 0 && IS_COMPLETE(pending) -> pending : own.unpublished0)
 #endif
 
+#ifdef NO_SWITCH_AT_SAVE
+#define CAN_SWITCH true
+#else
+#define CAN_SWITCH (pending == 0)
+#endif
+
 proctype Coordinator(byte index) {
   do
   :: d_step { /* Recover, or take over. A read and a successful compare-and-swap act as one step. */
@@ -115,8 +125,17 @@ proctype Coordinator(byte index) {
        job.nextNumber = NUMBER(job.saved) + 1;
 #endif
        copyRecord(own, job);
+       pending = 0; retired = 0
+     }
+#ifdef WITH_SWITCH
+  :: d_step { /* Switch after a save. The retired attempt goes on publishing. */
+       own.epoch > 0 && job.epoch < MAX_EPOCH && own.version == job.version && CAN_SWITCH ->
+       retired = job.epoch;
+       job.version++; job.epoch++; job.nextNumber++;
+       copyRecord(own, job);
        pending = 0
      }
+#endif
   :: d_step { /* Trigger. */
        own.epoch > 0 && pending == 0 && own.unpublished1 == 0 && own.nextNumber <= MAX_NUMBER ->
        pending = ID(own.epoch, own.nextNumber);
@@ -192,7 +211,13 @@ proctype Workers() {
 #elif defined(NO_EPOCH_IN_TRANSACTION)
 #define CAN_WRITE_ROWS (own.unpublished0 != 0)
 #else
-#define CAN_WRITE_ROWS (own.unpublished0 != 0 && own.epoch == epoch)
+#define CAN_WRITE_ROWS (own.unpublished0 != 0 && (own.epoch == epoch || retired == epoch))
+#endif
+
+#ifdef NO_SUCCESSOR_CHECK
+#define CAN_KEEP_SESSION true
+#else
+#define CAN_KEEP_SESSION (own.epoch == epoch || retired == epoch)
 #endif
 
 /* Publishes for coordinator index, again and again. It may abandon any transaction. */
@@ -222,6 +247,7 @@ idle:
     fi
   }
 #endif
+  write:
   if /* Write the rows. savedIds only grows, so the property also holds at the commit. */
   :: d_step { CAN_WRITE_ROWS -> check(OnlySavedWritten, HAS(savedIds, id)) }
   :: goto done
@@ -231,13 +257,24 @@ idle:
        CAN_COMMIT ->
        check(NoDuplicateOrGap, sinkCommit == parent[id]);
 #ifndef IGNORE_STALE_COMMIT
-       check(NoStaleCommit, epoch == highestSessionEpoch);
+       check(NoStaleCommit, epoch >= highestSessionEpoch);
 #endif
 #ifdef EXPECT_PROGRESS /* Must fail: shows that a third checkpoint is published after a recovery. */
        check(NothingPublished, parent[parent[id]] == 0 || id == ID(1, NUMBER(id)));
 #endif
        sinkCommit = id
      }
+#ifdef WITH_SWITCH
+     if /* Keep the session, whose last commit is id, without a look at the sink or the epoch. */
+     :: d_step {
+          CAN_KEEP_SESSION && NUMBER(NEXT_PUBLICATION) > NUMBER(id) ->
+          check(SinkCanContinue, id == parent[NEXT_PUBLICATION]);
+          id = NEXT_PUBLICATION; epoch = own.epoch
+        }
+        goto write
+     :: skip
+     fi
+#endif
   :: skip
   fi;
 done:

@@ -338,9 +338,7 @@ final class Leader {
 
   private void handleAttemptReport(WorkerSession worker, Report.AttemptReport report) {
     for (JobController job : jobs.listJobs()) {
-      if (job.getAttempt()
-          .filter(attempt -> attempt.getId().equals(report.attempt()))
-          .isPresent()) {
+      if (job.hasAttempt(report.attempt())) {
         job.handleReport(worker, report);
         return;
       }

@@ -16,6 +16,16 @@ public enum ProtocolStep {
   PUBLICATION_REPORTED,
   /** Coordinator: garbage is listed, and not yet deleted. */
   GARBAGE_LISTED,
+  /** Coordinator: the warm-up of a planned switch has ended, and no worker knows it yet. */
+  SWITCH_DECIDED,
+  /**
+   * Coordinator: the tasks were told to stop for a planned switch, and the epoch is the old one.
+   */
+  ATTEMPT_RETIRED,
+  /** Worker: the state of its future tasks is loaded, and the coordinator does not know it yet. */
+  WARMED_UP,
+  /** Worker: its tasks have stopped for a planned switch. */
+  TASKS_RETIRED,
   /** Worker: a task is about to restore. */
   TASK_RESTORING,
   /** Worker: a source task is about to send a barrier. */
@@ -31,5 +41,13 @@ public enum ProtocolStep {
   /** Worker: all rows are written, and not yet committed. */
   ROWS_WRITTEN,
   /** Worker: the sink has committed, and the coordinator does not know it yet. */
-  TRANSACTION_COMMITTED
+  TRANSACTION_COMMITTED;
+
+  /** Returns whether the step occurs only in a planned switch. */
+  public boolean isPartOfSwitch() {
+    return this == SWITCH_DECIDED
+        || this == ATTEMPT_RETIRED
+        || this == WARMED_UP
+        || this == TASKS_RETIRED;
+  }
 }

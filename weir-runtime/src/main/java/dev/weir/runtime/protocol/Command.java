@@ -122,6 +122,30 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Loads the state of {@code tasks}, which the worker is going to get in the attempt after {@code
+   * attempt}. It is repeated for each saved checkpoint.
+   *
+   * @param operators the snapshots of {@code checkpoint} that those tasks need
+   * @param probe given if the worker may not have used the job's connectors yet
+   */
+  record WarmUp(
+      AttemptId attempt,
+      long planNumber,
+      long checkpoint,
+      int parallelism,
+      List<Integer> tasks,
+      List<OperatorSnapshot> operators,
+      Map<String, JobShape.OperatorShape> operatorShapes,
+      @Nullable Probe probe)
+      implements Command {}
+
+  /**
+   * Announces a planned switch. The tasks of {@code attempt} stop and keep their rows for the next
+   * one, and it only publishes until its {@link Cancel}.
+   */
+  record Retire(AttemptId attempt) implements Command {}
+
   /** Releases the code and the files of all other jobs, which have ended or were refused. */
   record RetainJobs(List<String> jobIds) implements Command {}
 
@@ -185,6 +209,9 @@ public sealed interface Command {
    */
   record EndTableLoad(AttemptId attempt, long checkpoint, Map<String, RereadHistory> generations)
       implements AttemptCommand {}
+
+  /** Has the primary open its sink session, because no earlier attempt is meant to publish. */
+  record OpenSink(AttemptId attempt) implements AttemptCommand {}
 
   /** Checks that the output is not ahead of {@code checkpoints}. */
   record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}

@@ -1,5 +1,7 @@
 package dev.weir.runtime.protocol;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,17 @@ public record Placement(List<WorkerAddress> workers, List<Integer> taskOwners) {
         .filter(task -> taskOwners.get(task) == workerIndex)
         .boxed()
         .toList();
+  }
+
+  /** Returns the same placement, with the worker at {@code workerIndex} as the primary. */
+  public Placement withPrimary(int workerIndex) {
+    List<WorkerAddress> swapped = new ArrayList<>(workers);
+    Collections.swap(swapped, 0, workerIndex);
+    return new Placement(
+        List.copyOf(swapped),
+        taskOwners.stream()
+            .map(owner -> owner == 0 ? workerIndex : owner == workerIndex ? 0 : owner)
+            .toList());
   }
 
   /**

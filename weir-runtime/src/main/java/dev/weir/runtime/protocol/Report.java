@@ -103,6 +103,9 @@ public sealed interface Report {
   record StoreRequestFailed(String requestId, String message, boolean isOutage)
       implements StoreReport {}
 
+  /** The worker has completed a {@link Command.WarmUp}, or has failed to. */
+  record WarmedUp(AttemptId attempt, long planNumber) implements AttemptReport {}
+
   /** A report that counts only while its epoch is the job's current one. */
   sealed interface AttemptReport extends Report {
     AttemptId attempt();

@@ -20,11 +20,17 @@ import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Creates tasks from the deployed checkpoint. Blocks, through outages of the snapshot store and the
  * input.
+ *
+ * @param warmStores each is closed when its task is restored
+ * @param openStores receives the store of each restored task; it must be thread-safe
  */
 record TaskRestorer(
     Command.Deploy deployment,
@@ -32,8 +38,21 @@ record TaskRestorer(
     StateBackend stateBackend,
     ObjectStore objects,
     Retrier retrier,
-    RestoreMeter meter) {
+    RestoreMeter meter,
+    Map<WarmStore.Key, WarmStore> warmStores,
+    Map<WarmStore.Key, KeyedStore> openStores) {
   private static final int FIRST_REHEARSAL_CHECKPOINT_COUNT = 4;
+
+  static Set<WarmStore.Key> listStoreKeys(Command.Deploy deployment) {
+    Set<WarmStore.Key> keys = new HashSet<>();
+    for (int task : deployment.placement().listTasks(deployment.workerIndex())) {
+      KeyGroupRange keyGroups = KeyGroups.getRange(task, deployment.placement().getParallelism());
+      deployment
+          .operators()
+          .forEach(operator -> keys.add(new WarmStore.Key(operator.name(), keyGroups)));
+    }
+    return keys;
+  }
 
   Task restoreTask(int stage, int task) throws IOException {
     environment.platform().observer().observeStep(ProtocolStep.TASK_RESTORING);
@@ -85,14 +104,19 @@ record TaskRestorer(
             task,
             new RetryingReadStore(objects, retrier, meter),
             deployment.firstCheckpoint());
+    WarmStore.Key key = new WarmStore.Key(node.name(), spec.keyGroups());
+    WarmStore warm = warmStores.get(key);
     KeyedStore store =
         retrier.callUntilSuccess(
-            "restore the state of " + node.name(), () -> stateBackend.openStore(spec));
+            "restore the state of " + node.name(),
+            () -> stateBackend.openStore(spec, warm == null ? null : warm.takeRows()));
+    if (warm != null) warm.close();
     boolean isCreated = false;
     try {
       meter.recordStateLoaded();
       Task created = new KeyedTask<>(environment, stage, task, node, store, saved);
       isCreated = true;
+      openStores.put(key, store);
       return created;
     } finally {
       if (!isCreated) store.close();

@@ -26,9 +26,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -52,6 +54,11 @@ public final class Worker implements AutoCloseable {
   private final Preloader preloader;
   private final ReadService reads;
   private final Map<String, WorkerAttempt> attemptsByJobId = new ConcurrentHashMap<>();
+
+  /** The attempts that only publish their last checkpoint, beside their successors. */
+  private final Map<String, WorkerAttempt> retiredByJobId = new ConcurrentHashMap<>();
+
+  private final Map<String, WarmStores> warmStoresByJobId = new TreeMap<>();
   private final CacheIndex cacheIndex;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private boolean isDraining;
@@ -138,7 +145,7 @@ public final class Worker implements AutoCloseable {
   }
 
   private void closeIfHandedOver() {
-    if (isLeaving && attemptsByJobId.isEmpty()) close();
+    if (isLeaving && listAttempts().isEmpty()) close();
   }
 
   /** Stops the worker in the background. */
@@ -156,6 +163,8 @@ public final class Worker implements AutoCloseable {
   private void handleTick() {
     leader.reportIfUnreachable();
     reads.handleTick();
+
+    releaseWarmStores(WarmStores::countIdleTick);
     attemptsByJobId.values().forEach(WorkerAttempt::handleTick);
     context
         .links()
@@ -181,8 +190,44 @@ public final class Worker implements AutoCloseable {
   }
 
   private Optional<WorkerAttempt> findAttempt(AttemptId id) {
-    return Optional.ofNullable(attemptsByJobId.get(id.jobId()))
+    return findAttempt(attemptsByJobId, id).or(() -> findAttempt(retiredByJobId, id));
+  }
+
+  private static Optional<WorkerAttempt> findAttempt(
+      Map<String, WorkerAttempt> attempts, AttemptId id) {
+    return Optional.ofNullable(attempts.get(id.jobId()))
         .filter(attempt -> attempt.getId().equals(id));
+  }
+
+  private List<WorkerAttempt> listAttempts() {
+    return Stream.concat(attemptsByJobId.values().stream(), retiredByJobId.values().stream())
+        .toList();
+  }
+
+  /** Returns the stores for the successor of {@code id}, and releases those of other attempts. */
+  private WarmStores getWarmStores(AttemptId id) {
+    releaseWarmStores(
+        stores ->
+            stores.getAttempt().jobId().equals(id.jobId()) && !stores.getAttempt().equals(id));
+    return warmStoresByJobId.computeIfAbsent(id.jobId(), _ -> new WarmStores(context, id));
+  }
+
+  private void releaseWarmStores(Predicate<WarmStores> filter) {
+    List<WarmStores> released = warmStoresByJobId.values().stream().filter(filter).toList();
+    warmStoresByJobId.values().removeAll(released);
+    released.forEach(WarmStores::close);
+  }
+
+  private void retireAttempt(AttemptId id) {
+    WarmStores successor = getWarmStores(id);
+    successor.recordRetirement(Map.of());
+    findAttempt(attemptsByJobId, id)
+        .ifPresent(
+            attempt -> {
+              retiredByJobId.put(id.jobId(), attempt);
+              attemptsByJobId.remove(id.jobId());
+              attempt.retireTasks(successor);
+            });
   }
 
   private void prepareJob(Command.Prepare command) {
@@ -223,7 +268,14 @@ public final class Worker implements AutoCloseable {
         command.placement().listTasks(command.workerIndex()),
         command.jobName(),
         command.attempt().epoch());
-    WorkerAttempt attempt = new WorkerAttempt(context, command);
+    WarmStores warmStores = warmStoresByJobId.remove(command.attempt().jobId());
+    WorkerAttempt attempt =
+        new WorkerAttempt(
+            context,
+            command,
+            warmStores == null
+                ? CompletableFuture.completedFuture(Map.of())
+                : warmStores.handOverStores(command));
     attemptsByJobId.put(command.attempt().jobId(), attempt);
     divideStagedOutputLimit();
     cacheIndex.recordDeployment(command);
@@ -235,9 +287,9 @@ public final class Worker implements AutoCloseable {
 
   /** A job whose sink is down fills its limit, so the jobs share one. */
   private void divideStagedOutputLimit() {
-    for (WorkerAttempt attempt : attemptsByJobId.values())
-      attempt.setStagedLimitBytes(
-          context.settings().stagedOutputLimitBytes() / attemptsByJobId.size());
+    List<WorkerAttempt> attempts = listAttempts();
+    for (WorkerAttempt attempt : attempts)
+      attempt.setStagedLimitBytes(context.settings().stagedOutputLimitBytes() / attempts.size());
   }
 
   private void cancelAttempt(Command.Cancel command) {
@@ -246,7 +298,8 @@ public final class Worker implements AutoCloseable {
         .ifPresent(
             attempt -> {
               attempt.cancel();
-              attemptsByJobId.remove(jobId);
+              attemptsByJobId.remove(jobId, attempt);
+              retiredByJobId.remove(jobId, attempt);
               divideStagedOutputLimit();
             });
     if (command.deletesLocalFiles()) {
@@ -265,6 +318,7 @@ public final class Worker implements AutoCloseable {
     retainedIds.addAll(attemptsByJobId.keySet());
     context.catalog().retainJobs(retainedIds);
     preloader.retainJobs(retainedIds);
+    releaseWarmStores(stores -> !retainedIds.contains(stores.getAttempt().jobId()));
   }
 
   private final class LeaderListener implements LeaderConnection.Listener {
@@ -309,6 +363,9 @@ public final class Worker implements AutoCloseable {
         case Command.LoadJob load -> preloader.loadJob(load);
         case Command.RetainJobs retain -> retainJobs(retain.jobIds());
         case Command.ReadCommand read -> reads.handleCommand(read);
+
+        case Command.WarmUp warmUp -> getWarmStores(warmUp.attempt()).warmUp(warmUp);
+        case Command.Retire retire -> retireAttempt(retire.attempt());
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->
@@ -321,8 +378,10 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void handleDisconnect() {
-      attemptsByJobId.values().forEach(WorkerAttempt::cancel);
+      listAttempts().forEach(WorkerAttempt::cancel);
       attemptsByJobId.clear();
+      retiredByJobId.clear();
+      releaseWarmStores(_ -> true);
       closeIfHandedOver();
     }
   }

@@ -18,6 +18,7 @@ import dev.weir.runtime.exchange.FrameCodec;
 import dev.weir.runtime.migration.ClockMigration;
 import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
@@ -41,15 +42,19 @@ import dev.weir.runtime.task.TaskListener;
 import dev.weir.runtime.task.TaskSnapshot;
 import dev.weir.runtime.task.source.SourceTask;
 import dev.weir.runtime.task.table.WorkerTables;
+import dev.weir.state.KeyedStore;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +72,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     RESTORING,
     RESTORED,
     RUNNING,
+    /** The tasks have stopped for a planned switch, and the attempt only publishes. */
+    RETIRED,
     ENDED
   }
 
@@ -95,6 +102,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** The commands that arrived before the job was loaded. */
   private final List<Command.AttemptCommand> earlyCommands = new ArrayList<>();
 
+  private final Map<WarmStore.Key, KeyedStore> openStores =
+      Collections.synchronizedMap(new LinkedHashMap<>());
+  private final CompletableFuture<Map<WarmStore.Key, WarmStore>> warmStores;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
   private @Nullable CheckpointUploader uploader;
@@ -109,7 +119,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
 
-  WorkerAttempt(WorkerContext context, Command.Deploy deployment) {
+  /** The attempt owns the stores of {@code warmStores}. */
+  WorkerAttempt(
+      WorkerContext context,
+      Command.Deploy deployment,
+      CompletableFuture<Map<WarmStore.Key, WarmStore>> warmStores) {
+    this.warmStores = warmStores;
     this.context = context;
     this.deployment = deployment;
     restoreMeter = new RestoreMeter(context.platform().scheduler());
@@ -155,13 +170,17 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     loop.runBlocking(
         () -> retrier.callUntilSuccess("load the job", this::loadJob),
         job -> {
-          try {
-            scheduler.runAction(() -> restoreTasks(job));
-          } catch (Throwable thrown) { // It calls the job's connectors, in the worker's event loop.
-            handleFailure(Failure.classifyFailure("start the job", thrown));
-          }
+          var _ = warmStores.thenRunAsync(() -> tryRestoreTasks(job), loop);
         },
         thrown -> handleFailure(Failure.classifyFailure("load the job", thrown)));
+  }
+
+  private void tryRestoreTasks(JobCatalog.LoadedJob job) {
+    try {
+      scheduler.runAction(() -> restoreTasks(job));
+    } catch (Throwable thrown) { // It calls the job's connectors, in the worker's event loop.
+      handleFailure(Failure.classifyFailure("start the job", thrown));
+    }
   }
 
   /** Returns the job with the plan that all workers of the attempt have. Blocks. */
@@ -219,7 +238,14 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
     TaskRestorer restorer =
         new TaskRestorer(
-            deployment, environment, context.stateBackend(), objects, retrier, restoreMeter);
+            deployment,
+            environment,
+            context.stateBackend(),
+            objects,
+            retrier,
+            restoreMeter,
+            warmStores.resultNow(),
+            openStores);
     parts =
         new Parts(
             environment,
@@ -234,7 +260,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 this::postReport),
             restorer,
             job.windowBytesByStage());
-    getParts().publisher().preparePublication();
+    if (deployment.workerIndex() > 0) getParts().publisher().preparePublication();
     earlyCommands.forEach(this::handleCommand);
     earlyCommands.clear();
     IntStream.range(0, plan.getStageCount())
@@ -253,7 +279,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                                     () -> restorer.restoreTask(stage, index),
                                     task -> {
                                       tasks.addTask(stage, index, task);
-                                      if (phase == Phase.ENDED) task.cancel();
+                                      if (phase == Phase.RETIRED || phase == Phase.ENDED)
+                                        task.cancel();
                                       if (tasks.isComplete()) checkLinks();
                                     },
                                     thrown ->
@@ -304,6 +331,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       case Command.EndTableLoad end ->
           getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
       case Command.Start start -> startTasks(start.backlogFraction());
+      case Command.OpenSink _ -> getParts().publisher().preparePublication();
       case Command.CheckOutput check -> checkOutput(check.checkpoints());
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check);
@@ -454,17 +482,33 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             current.publisher().measureDeliveryNanos());
   }
 
+  /** Stops the tasks, whose rows go to {@code successor}. The publisher continues. */
+  void retireTasks(WarmStores successor) {
+    if (phase == Phase.ENDED) return;
+    successor.recordRetirement(phase == Phase.RUNNING ? openStores : Map.of());
+    phase = Phase.RETIRED;
+    cancelTasks();
+    platform.observer().observeStep(ProtocolStep.TASKS_RETIRED);
+  }
+
+  private void cancelTasks() {
+    Parts current = parts;
+    if (current == null) return;
+    current.environment().exchange().stopTimers();
+    current.windowBytesByStage().putAll(current.environment().exchange().getWindowBytesByStage());
+    current.tasks().getTasks().forEach(Task::cancel);
+  }
+
   void cancel() {
     if (phase == Phase.ENDED) return;
+    if (phase != Phase.RETIRED) cancelTasks();
+    var _ = warmStores.thenAccept(stores -> stores.values().forEach(WarmStore::close));
     phase = Phase.ENDED;
     loop.close();
     retrier.cancelCalls();
     lease.close();
     Parts current = parts;
     if (current == null) return;
-    current.environment().exchange().stopTimers();
-    current.windowBytesByStage().putAll(current.environment().exchange().getWindowBytesByStage());
-    current.tasks().getTasks().forEach(Task::cancel);
     current.publisher().close();
     context.platform().scheduler().getBlockingExecutor().execute(this::deleteUnacknowledgedObjects);
   }

@@ -44,6 +44,10 @@ public final class FaultInjector {
     loop.scheduleAction(duration.toNanos(), this::stopFaults);
     double stepShare = random.nextDouble(0.3);
     double callShare = random.nextDouble(0.15);
+    // A run has few switches, so their steps need a higher probability.
+    for (ProtocolStep step : ProtocolStep.values()) {
+      if (step.isPartOfSwitch()) probabilitiesByPoint.put(step.name(), 0.5);
+    }
     cluster.addObserver(step -> visitPoint(step.name(), stepShare));
     cluster.getNetwork().setDelayProbability(drawRate(0.4, 0.001, 0.3));
     for (RemoteService service : cluster.getServices()) {

@@ -48,7 +48,7 @@ final class NodeFaults {
     faults.add(new Fault("shut down " + roleName, context -> shutDownNode(context, role)));
     if (role == Role.WORKER) faults.add(new Fault("slow worker", NodeFaults::slowDownWorker));
     for (ProtocolStep step : ProtocolStep.values()) {
-      if (findRole(step) != role) continue;
+      if (findRole(step) != role || step.isPartOfSwitch()) continue;
       faults.add(
           new Fault(
               "kill %s at %s".formatted(roleName, step),

@@ -27,6 +27,7 @@ import dev.weir.runtime.protocol.RestoreTimings;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +72,9 @@ public final class AttemptController {
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
+  private boolean isPublicationAllowed;
+  private boolean isSinkRequested;
+  private boolean isRetired;
   private boolean isSaveCheckRunning;
   private boolean isManifestDue;
   private boolean hasEndedTableLoad;
@@ -186,6 +190,7 @@ public final class AttemptController {
       case Report.Restored restored -> recordRestored(workerIndex, restored.timings());
       case Report.SinkOpened _ -> trace.recordSinkOpened(worker.getName());
       case Report.TablesLoaded loaded -> recordTablesLoaded(workerIndex, loaded);
+      case Report.WarmedUp _ -> {} // For the SwitchPlanner.
       case Report.OutputChecked _ -> isOutputChecked = true;
       case Report.IntakeChanged intake -> {
         schedule.recordIntake(workerIndex, intake);
@@ -287,10 +292,33 @@ public final class AttemptController {
     advanceProtocol();
   }
 
+  /** Call it once no earlier attempt publishes, and the record has all of their publications. */
+  public void allowPublication() {
+    isPublicationAllowed = true;
+  }
+
+  public boolean isPublicationAllowed() {
+    return isPublicationAllowed;
+  }
+
+  /** Stops the tasks for a planned switch. Until {@link #close}, the attempt only publishes. */
+  public void retireTasks(Collection<WorkerSession> nextWorkers) {
+    isRetired = true;
+    WorkerSession.broadcastCommand(
+        Stream.concat(workers.stream(), nextWorkers.stream()).distinct().toList(),
+        new Command.Retire(id));
+  }
+
   /** Starts the steps that are due. A publication and an input check need no restored task. */
   public void advanceProtocol() {
-    if (savedManifest == null || !isOutputChecked) return;
-    publication.publishNext();
+    if (savedManifest == null) return;
+    if (isPublicationAllowed && !isSinkRequested) {
+      isSinkRequested = true;
+      workers.getFirst().sendCommand(new Command.OpenSink(id));
+    }
+    if (!isOutputChecked) return;
+    if (isPublicationAllowed) publication.publishNext();
+    if (isRetired) return;
     storeManifestIfDue();
     JobRecord record = job.getRecord();
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;

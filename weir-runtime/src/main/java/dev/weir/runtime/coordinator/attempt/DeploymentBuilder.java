@@ -22,20 +22,7 @@ public final class DeploymentBuilder {
   /** Builds a command for the epoch of {@code record}, which has saved no checkpoint yet. */
   public static Command.Deploy buildDeployment(
       JobRecord record, Placement placement, CheckpointManifest manifest, int workerIndex) {
-    List<KeyGroupRange> ranges =
-        placement.listTasks(workerIndex).stream()
-            .map(task -> KeyGroups.getRange(task, placement.getParallelism()))
-            .toList();
-    List<OperatorSnapshot> operators =
-        manifest.operators().stream()
-            .map(
-                operator ->
-                    operator.withHandles(
-                        ranges.stream()
-                            .flatMap(range -> operator.findHandles(range).stream())
-                            .distinct()
-                            .toList()))
-            .toList();
+
     Map<String, Integer> partitionCounts = new TreeMap<>();
     List<SourceSnapshot> sources = new ArrayList<>();
     for (SourceSnapshot source : manifest.sources()) {
@@ -64,7 +51,23 @@ public final class DeploymentBuilder {
         record.checkpoints().nextCheckpoint(),
         sources,
         partitionCounts,
-        operators,
+        selectOperators(manifest, placement, placement.listTasks(workerIndex)),
         manifest.shape());
+  }
+
+  /** Returns the operators of {@code manifest}, with only the handles that {@code tasks} need. */
+  public static List<OperatorSnapshot> selectOperators(
+      CheckpointManifest manifest, Placement placement, List<Integer> tasks) {
+    List<KeyGroupRange> ranges =
+        tasks.stream().map(task -> KeyGroups.getRange(task, placement.getParallelism())).toList();
+    return manifest.operators().stream()
+        .map(
+            operator ->
+                operator.withHandles(
+                    ranges.stream()
+                        .flatMap(range -> operator.findHandles(range).stream())
+                        .distinct()
+                        .toList()))
+        .toList();
   }
 }

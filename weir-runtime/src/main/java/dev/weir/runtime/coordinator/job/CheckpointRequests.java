@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The operator requests that wait for a checkpoint: savepoints, stops and planned restarts. */
 final class CheckpointRequests {
@@ -65,6 +66,15 @@ final class CheckpointRequests {
   boolean hasLastCheckpoint() {
     return requests.stream()
         .anyMatch(request -> request.checkpoint != 0 && request.kind != Kind.SAVEPOINT);
+  }
+
+  /** Returns whether a restart is the only request that ends the attempt at a saved checkpoint. */
+  boolean hasOnlyRestartSaved() {
+    return requests.stream()
+        .filter(request -> request.checkpoint != 0 && request.kind != Kind.SAVEPOINT)
+        .map(request -> request.kind)
+        .collect(Collectors.toSet())
+        .equals(Set.of(Kind.RESTART));
   }
 
   /** Returns whether {@link #assignCheckpoint} will make {@code checkpoint} a savepoint. */

@@ -154,7 +154,7 @@ public final class JobCommands {
 
   private CompletableFuture<Long> restartJob(String reason) {
     return controller.isActive()
-        ? controller.requestCheckpoint(CheckpointRequests.Kind.RESTART, reason).handle((_, _) -> 0L)
+        ? controller.getSwitchPlanner().requestRestart(reason).thenApply(_ -> 0L)
         : CompletableFuture.completedFuture(0L);
   }
 

@@ -25,6 +25,7 @@ import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.coordinator.status.JobMonitor;
 import dev.weir.runtime.coordinator.status.JobStatusBuilder;
 import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
@@ -59,7 +60,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>Invariant: a preparation or an attempt starts only from a record with no pending change. An
- * attempt's epoch is durable before any worker learns it.
+ * attempt's epoch is durable before any worker learns it. Only one attempt publishes at a time,
+ * which after a planned restart is first the {@link RetiredAttempt}.
  */
 public final class JobController implements AttemptListener {
   private static final Logger LOG = LoggerFactory.getLogger(JobController.class);
@@ -91,7 +93,14 @@ public final class JobController implements AttemptListener {
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
+  private final SwitchPlanner switchPlanner;
+  private final RetiredAttempt retired = new RetiredAttempt();
   private Phase phase = new Waiting();
+
+  /**
+   * Whether this term has raised the epoch, and a write of the retired attempt has come between.
+   */
+  private boolean isEpochUnused;
 
   /** Whether only a new submission continues the job, even if its record asks for an attempt. */
   private boolean isSuspended;
@@ -128,6 +137,7 @@ public final class JobController implements AttemptListener {
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor, placements);
     reconciler = new SpecReconciler(this);
+    switchPlanner = new SwitchPlanner(this);
     halter = new JobHalter(this);
     purger = new JobPurger(job);
     isSuspended = !leader.settings().resumesJobs();
@@ -155,6 +165,10 @@ public final class JobController implements AttemptListener {
 
   SpecReconciler getReconciler() {
     return reconciler;
+  }
+
+  SwitchPlanner getSwitchPlanner() {
+    return switchPlanner;
   }
 
   public GarbageCollector getCollector() {
@@ -218,12 +232,17 @@ public final class JobController implements AttemptListener {
   public void reconcileJob() {
     placements.recordArrivals();
     switch (phase) {
-      case Attempting(var attempt) -> attempt.advanceProtocol();
+      case Attempting(var attempt) -> {
+        if (!retired.isPublishing() && !job.store().hasPendingChanges()) attempt.allowPublication();
+        attempt.advanceProtocol();
+      }
       case Preparing preparing -> {
         if (!job.store().hasPendingChanges()) preparing.preparation().ensureSent(null);
       }
       case Waiting _ -> {
-        if (canStartAttempt()) raiseEpoch();
+        if (!canStartAttempt()) return;
+        if (isEpochUnused) startAttempt();
+        else raiseEpoch();
       }
       case BackingOff _ -> {}
     }
@@ -249,6 +268,7 @@ public final class JobController implements AttemptListener {
     }
     restarts.handleTick();
     halter.handleTick();
+    retired.handleTick();
     if (isActive()) placements.recordFailedLoads();
     reconcileJob();
     collector.collectIfDue();
@@ -269,14 +289,8 @@ public final class JobController implements AttemptListener {
         requests.failRequests(EnumSet.of(Kind.UPGRADE), "The upgrade has ended");
       return;
     }
-    if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART)) {
-      placements
-          .findReasonToMove(attempt.getWorkers(), supervisor.isLagHigh())
-          .ifPresent(
-              reason -> {
-                var _ = requestCheckpoint(Kind.RESTART, reason);
-              });
-    }
+    if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART))
+      switchPlanner.handleTick(attempt, monitor.computeLagMillis());
     reconciler.getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick(supervisor.areServersReachable());
     getAttempt()
@@ -289,8 +303,20 @@ public final class JobController implements AttemptListener {
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
-  /** Handles a report of the current attempt. */
+  /** Returns whether {@code id} is that of the current attempt or of the retired one. */
+  public boolean hasAttempt(AttemptId id) {
+    return retired.hasId(id)
+        || getAttempt().filter(attempt -> attempt.getId().equals(id)).isPresent();
+  }
+
+  /** Handles a report of an attempt that passes {@link #hasAttempt}. */
   public void handleReport(WorkerSession worker, Report.AttemptReport report) {
+    if (retired.hasId(report.attempt())) {
+      retired.handleReport(worker, report);
+      if (!retired.isPublishing()) reconcileJob();
+      return;
+    }
+    if (report instanceof Report.WarmedUp warmedUp) switchPlanner.recordWarmUp(worker, warmedUp);
     supervisor.recordReport(worker, report);
     if (report instanceof Report.Failed failed && failed.failure().damagedObject() != null)
       verifier.recordDamage(failed.failure().damagedObject());
@@ -303,18 +329,22 @@ public final class JobController implements AttemptListener {
             record -> record.withNextEpoch(epochStep, placements.countWorkers()),
             () -> {
               job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
+              // Workers keep their rows only for the very next epoch.
+              isEpochUnused = retired.isPublishing();
               if (canStartAttempt()) startAttempt();
             });
   }
 
   private void startAttempt() {
-    PlacementPolicy.Assignment assignment = placements.assignTasks();
+    isEpochUnused = false;
+    PlacementPolicy.Assignment assignment = placements.assignTasks(switchPlanner.takePlacement());
     AttemptController attempt =
         new AttemptController(
             job, assignment.placement(), assignment.workers(), isOutputChecked, this);
     phase = new Attempting(attempt);
     restarts.recordAttempt(assignment.workers());
     supervisor.recordAttempt(assignment.workers());
+    if (!retired.isPublishing()) attempt.allowPublication();
     attempt.deployTasks();
     if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
   }
@@ -330,6 +360,7 @@ public final class JobController implements AttemptListener {
    */
   CompletableFuture<Void> runPreparation(
       Preparation next, BiFunction<JobRecord, CheckpointRef, JobRecord> acceptance) {
+    getAttempt().ifPresent(attempt -> attempt.retireTasks(switchPlanner.getTargets()));
     endAttempt(false);
     Phase preparing = new Preparing(next);
     phase = preparing;
@@ -400,6 +431,7 @@ public final class JobController implements AttemptListener {
     restarts.forgetWorker(worker);
     placements.recordWorkerLoss();
     listPreparations().forEach(preparation -> preparation.handleWorkerLoss(worker));
+    retired.handleWorkerLoss(worker);
     if (phase instanceof Attempting(var attempt) && attempt.getWorkers().contains(worker)) {
       // A loss during a restore is likely to be one of several.
       restartJob(cause, false, attempt.isRunning() ? Duration.ZERO : Timeouts.TICK);
@@ -478,6 +510,19 @@ public final class JobController implements AttemptListener {
 
   void restartJob(String cause, boolean isPlanned, Duration delay) {
     endAttempt(false);
+    scheduleRestart(cause, isPlanned, delay);
+  }
+
+  /** Starts the next attempt while {@code attempt} publishes up to the saved {@code checkpoint}. */
+  private void switchAttempt(AttemptController attempt, long checkpoint, String reason) {
+    attempt.retireTasks(switchPlanner.getTargets());
+    retired.setAttempt(attempt, checkpoint);
+    switchPlanner.recordAttemptEnd();
+    scheduleRestart(reason, true, Duration.ZERO);
+    job.leader().observeStep(ProtocolStep.ATTEMPT_RETIRED);
+  }
+
+  private void scheduleRestart(String cause, boolean isPlanned, Duration delay) {
     job.history().recordRestart(cause, isPlanned);
     Phase backingOff = new BackingOff(job.getRecord().epoch());
     phase = backingOff;
@@ -492,9 +537,12 @@ public final class JobController implements AttemptListener {
   }
 
   void endAttempt(boolean deletesLocalFiles) {
+    retired.endAttempt();
+    isEpochUnused = false;
     if (!(phase instanceof Attempting(var attempt))) return;
     attempt.broadcastCommand(new Command.Cancel(attempt.getId(), deletesLocalFiles));
     attempt.close();
+    switchPlanner.recordAttemptEnd();
     phase = new Waiting();
   }
 
@@ -551,13 +599,28 @@ public final class JobController implements AttemptListener {
         manifest.sources(),
         getAttempt().map(AttemptController::getInputEnds).orElse(InputEnds.UNKNOWN));
     requests.completeRequests(Kind.SAVEPOINT, saved.ref().checkpoint());
-    if (requests.awaitsCheckpoint()) getAttempt().ifPresent(AttemptController::requestCheckpoint);
+    getAttempt().ifPresent(attempt -> continueAttempt(attempt, manifest));
     reconcileJob();
+  }
+
+  private void continueAttempt(AttemptController attempt, CheckpointManifest saved) {
+    if (requests.hasOnlyRestartSaved()
+        && attempt.isPublicationAllowed()
+        && job.getRecord().goal().state().isActive()) {
+      switchAttempt(
+          attempt,
+          saved.checkpoint(),
+          requests.completeRequests(Kind.RESTART, saved.checkpoint()).orElseThrow());
+      return;
+    }
+    switchPlanner.sendWarmUps(attempt, saved);
+    if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
   }
 
   @Override
   public void handlePublished(long checkpoint) {
     supervisor.recordPublication();
+    retired.handlePublished(checkpoint);
     epochStep = 1;
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
@@ -568,8 +631,14 @@ public final class JobController implements AttemptListener {
       requests.completeRequests(Kind.UPGRADE, checkpoint);
       requests
           .completeRequests(Kind.RESTART, checkpoint)
-          .filter(_ -> phase instanceof Attempting)
-          .ifPresent(reason -> restartJob(reason, true, Duration.ZERO));
+          .ifPresent(
+              reason ->
+                  getAttempt()
+                      .ifPresent(
+                          attempt -> {
+                            attempt.retireTasks(switchPlanner.getTargets());
+                            restartJob(reason, true, Duration.ZERO);
+                          }));
     }
     collector.collectIfDue();
     reconcileJob();

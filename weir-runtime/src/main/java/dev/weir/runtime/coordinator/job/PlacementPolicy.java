@@ -12,6 +12,8 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -62,6 +65,7 @@ final class PlacementPolicy {
   private long peakNanos;
 
   private @Nullable HeapExcess heapExcess;
+  private @Nullable WorkerSession lastPrimary;
 
   /** Creates a policy. {@code taskCounter} gives a worker's task count over all jobs. */
   PlacementPolicy(
@@ -183,23 +187,21 @@ final class PlacementPolicy {
 
   /**
    * Returns why the job should restart from a new checkpoint with other workers. While {@code
-   * isLagHigh}, a worker's shutdown waits, so that a rolling restart goes no faster than the job
-   * catches up.
+   * isCatchingUp}, it does not for balance alone.
    */
-  Optional<String> findReasonToMove(List<WorkerSession> current, boolean isLagHigh) {
+  Optional<String> findReasonToMove(List<WorkerSession> current, boolean isCatchingUp) {
     List<WorkerSession> leaving = current.stream().filter(WorkerSession::isLeaving).toList();
     if (!leaving.isEmpty())
-      return isLagHigh && leaving.stream().noneMatch(WorkerSession::isLeavingSoon)
-          ? Optional.empty()
-          : Optional.of("Worker %s shuts down".formatted(leaving.getFirst().getName()));
+      return Optional.of("Worker %s shuts down".formatted(leaving.getFirst().getName()));
     List<WorkerSession> selected = selectWorkers();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
     if (!current.stream().allMatch(createHeapFilter())) return Optional.of("A worker lacks heap");
-    if (selected.size() < getMinWorkerCount()
+    if (isCatchingUp
+        || selected.size() < getMinWorkerCount()
         || Set.copyOf(current).containsAll(selected)
         || !selected.stream().allMatch(WorkerSession::isSettled)) return Optional.empty();
-    return lastWorkers.containsAll(placeTasks(selected).placement().workers())
+    return lastWorkers.containsAll(planTasks(selected, getParallelism()).placement().workers())
         ? Optional.empty()
         : Optional.of("Tasks move to workers that have joined");
   }
@@ -209,9 +211,30 @@ final class PlacementPolicy {
     return Math.min(getParallelism(), selectWorkers().size());
   }
 
-  /** Places the tasks of a new attempt. There must be no shortage. */
-  Assignment assignTasks() {
-    Assignment assignment = placeTasks(selectWorkers());
+  /**
+   * Places the tasks of a new attempt. There must be no shortage. A worker of {@code planned}
+   * counts as having cached its tasks there.
+   */
+  Assignment assignTasks(Optional<Placement> planned) {
+    Assignment assignment =
+        choosePrimary(
+            placeTasks(
+                selectWorkers(),
+                getParallelism(),
+                worker ->
+                    planned
+                        .filter(
+                            placement ->
+                                placement.getParallelism() == getParallelism()
+                                    && placement.workers().contains(worker.getAddress()))
+                        .map(
+                            placement ->
+                                CachedRange.updateRanges(
+                                    listCachedRanges(worker),
+                                    placement,
+                                    placement.workers().indexOf(worker.getAddress()),
+                                    job.getRecord().epoch()))
+                        .orElseGet(() -> listCachedRanges(worker))));
     JobRecord record = job.getRecord();
     for (int index = 0; index < assignment.workers().size(); index++) {
       WorkerSession worker = assignment.workers().get(index);
@@ -221,25 +244,56 @@ final class PlacementPolicy {
               worker.listCachedRanges(record.id()), assignment.placement(), index, record.epoch()));
     }
     lastWorkers = Set.copyOf(assignment.placement().workers());
+    lastPrimary = assignment.workers().getFirst();
     originJobId = Optional.empty();
     isColdStart = false;
     peakWorkerCount = -1;
     return assignment;
   }
 
-  private Assignment placeTasks(List<WorkerSession> selected) {
+  /** Returns where the tasks would run on {@code selected}, which must not be empty. */
+  Assignment planTasks(List<WorkerSession> selected, int parallelism) {
+    return placeTasks(selected, parallelism, this::listCachedRanges);
+  }
+
+  private List<CachedRange> listCachedRanges(WorkerSession worker) {
+    return worker.listCachedRanges(originJobId.orElse(job.getRecord().id()));
+  }
+
+  /**
+   * The primary stays, so that it can keep its sink session. Its successor is the worker that has
+   * joined last among those that have run the job, which a rolling restart has already passed.
+   */
+  private Assignment choosePrimary(Assignment assignment) {
+    List<WorkerSession> placed = new ArrayList<>(assignment.workers());
+    int index = placed.indexOf(lastPrimary);
+    if (index < 0)
+      index =
+          placed.stream()
+              .filter(this::wasUsed)
+              .min(Comparator.comparingInt(WorkerSession::getResponsiveTickCount))
+              .map(placed::indexOf)
+              .orElse(0);
+    Collections.swap(placed, 0, index);
+    return new Assignment(assignment.placement().withPrimary(index), List.copyOf(placed));
+  }
+
+  private Assignment placeTasks(
+      List<WorkerSession> selected,
+      int parallelism,
+      Function<WorkerSession, List<CachedRange>> rangeFinder) {
     Map<WorkerAddress, WorkerSession> sessions = new LinkedHashMap<>();
     Map<WorkerSession, Integer> taskCounts =
         selected.stream().collect(Collectors.toMap(worker -> worker, taskCounter::applyAsInt));
     selected.stream()
         .sorted(Comparator.comparingInt(worker -> taskCounts.getOrDefault(worker, 0)))
         .forEach(worker -> sessions.put(worker.getAddress(), worker));
-    String jobId = originJobId.orElse(job.getRecord().id());
+
     Placement placement =
         TaskPlacer.placeTasks(
-            getParallelism(),
+            parallelism,
             List.copyOf(sessions.keySet()),
-            address -> Objects.requireNonNull(sessions.get(address)).listCachedRanges(jobId));
+            address -> rangeFinder.apply(Objects.requireNonNull(sessions.get(address))));
     return new Assignment(
         placement,
         placement.workers().stream()
@@ -248,7 +302,7 @@ final class PlacementPolicy {
   }
 
   /** Leaves out the cold workers, unless they are needed or are the majority. */
-  private List<WorkerSession> selectWorkers() {
+  List<WorkerSession> selectWorkers() {
     List<WorkerSession> usable = listUsable();
     if (isColdStart) return usable;
     Command.LoadJob load = createLoad();

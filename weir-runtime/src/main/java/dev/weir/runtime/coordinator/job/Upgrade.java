@@ -31,7 +31,7 @@ final class Upgrade {
   private enum Step {
     /** A worker checks all that does not depend on the checkpoint of the switch. */
     CHECKING,
-    /** The workers load the new code. One that cannot refuses the upgrade. */
+    /** The workers load the new code and warm up. One that cannot load it refuses the upgrade. */
     LOADING,
     /** The job takes and publishes a savepoint, and no later checkpoint. */
     SAVING
@@ -79,6 +79,11 @@ final class Upgrade {
                 job.getRecord().id(), configuration.definitionObject(), savedParameterNames));
   }
 
+  /** Returns the parallelism for which the workers should warm up, once the new code is checked. */
+  Optional<Integer> findParallelism() {
+    return findLoad().map(_ -> configuration.settings().parallelism());
+  }
+
   /** An upgrade needs an attempt of the previous configuration for its savepoint. */
   void checkShortage() {
     shortageTickCount = controller.needsWorkers() ? shortageTickCount + 1 : 0;
@@ -105,7 +110,9 @@ final class Upgrade {
                     manifest.shape().parameters().keySet().stream().sorted().toList();
                 trial.ensureSent(manifest);
               });
-    } else if (step == Step.LOADING && checkLoads(attempt)) {
+    } else if (step == Step.LOADING
+        && checkLoads(attempt)
+        && controller.getSwitchPlanner().isWarm(configuration.settings().parallelism())) {
       step = Step.SAVING;
       var _ =
           controller

@@ -238,13 +238,17 @@ public final class WorkerSupervisor {
 
   private Command createProbe(AttemptController attempt, Resource resource, long roundNumber) {
     return resource == Resource.SERVERS
-        ? new Command.Probe(
-            job.getRecord().id(),
-            job.getRecord().name(),
-            job.getConfiguration().definitionObject(),
-            attempt.listSavedSources(),
-            attempt.getPlacement(),
-            roundNumber)
+        ? createServerProbe(attempt, roundNumber)
         : new Command.ProbeMachine(job.getRecord().name(), resource, roundNumber);
+  }
+
+  Command.Probe createServerProbe(AttemptController attempt, long roundNumber) {
+    return new Command.Probe(
+        job.getRecord().id(),
+        job.getRecord().name(),
+        job.getConfiguration().definitionObject(),
+        attempt.listSavedSources(),
+        attempt.getPlacement(),
+        roundNumber);
   }
 }

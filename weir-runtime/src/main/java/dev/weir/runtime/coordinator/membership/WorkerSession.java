@@ -138,6 +138,10 @@ public final class WorkerSession {
     return quarantineTickCount;
   }
 
+  public int getResponsiveTickCount() {
+    return responsiveTickCount;
+  }
+
   public boolean isSettled() {
     return responsiveTickCount >= SETTLING_TICKS;
   }

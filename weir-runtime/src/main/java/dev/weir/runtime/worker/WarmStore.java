@@ -1,0 +1,81 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.state.DetachedRows;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyedStore;
+import dev.weir.state.StateBackend;
+import dev.weir.state.StoreSpec;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rows of a store that no task has opened yet. Thread-safe. It is only a cache: after any
+ * failure, the task loads its state as in a recovery.
+ */
+final class WarmStore {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmStore.class);
+
+  /** Identifies a store among those of a job. */
+  record Key(String operatorName, KeyGroupRange keyGroups) {}
+
+  private final Executor executor;
+
+  /** It never completes exceptionally. */
+  private CompletableFuture<Optional<DetachedRows>> rows = createEmptyRows();
+
+  /** Creates an empty store. {@code executor} runs its blocking calls. */
+  WarmStore(Executor executor) {
+    this.executor = executor;
+  }
+
+  /** Takes the rows of {@code store} when its task closes it. */
+  WarmStore(Executor executor, KeyedStore store) {
+    this(executor);
+    rows = store.retainRows();
+  }
+
+  private static CompletableFuture<Optional<DetachedRows>> createEmptyRows() {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** Advances to the snapshot of {@code spec}, and reads only what has changed if it can. */
+  synchronized CompletableFuture<?> loadSnapshot(StateBackend backend, StoreSpec spec) {
+    rows = rows.thenApplyAsync(previous -> loadRows(backend, spec, previous), executor);
+    return rows;
+  }
+
+  private Optional<DetachedRows> loadRows(
+      StateBackend backend, StoreSpec spec, Optional<DetachedRows> previous) {
+    CompletableFuture<Optional<DetachedRows>> loaded;
+    try (KeyedStore store = backend.openStore(spec, previous.orElse(null))) {
+      loaded = store.retainRows();
+    } catch (IOException | RuntimeException failure) {
+      LOG.debug("Cannot load the rows of {} in advance", spec.taskName(), failure);
+      return Optional.empty();
+    }
+    return loaded.resultNow();
+  }
+
+  synchronized CompletableFuture<?> awaitRows() {
+    return rows;
+  }
+
+  /** Passes the ownership of the rows to the caller, or returns null if they are not ready. */
+  synchronized @Nullable DetachedRows takeRows() {
+    if (!rows.isDone()) return null;
+    DetachedRows taken = rows.resultNow().orElse(null);
+    rows = createEmptyRows();
+    return taken;
+  }
+
+  /** Frees the rows in the background once they are loaded. */
+  synchronized void close() {
+    var _ = rows.thenAcceptAsync(loaded -> loaded.ifPresent(DetachedRows::close), executor);
+    rows = createEmptyRows();
+  }
+}
