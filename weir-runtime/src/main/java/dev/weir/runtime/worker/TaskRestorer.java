@@ -39,17 +39,17 @@ record TaskRestorer(
     ObjectStore objects,
     Retrier retrier,
     RestoreMeter meter,
-    Map<WarmStore.Key, WarmStore> warmStores,
-    Map<WarmStore.Key, KeyedStore> openStores) {
+    Map<StoreKey, WarmStore> warmStores,
+    Map<StoreKey, KeyedStore> openStores) {
   private static final int FIRST_REHEARSAL_CHECKPOINT_COUNT = 4;
 
-  static Set<WarmStore.Key> listStoreKeys(Command.Deploy deployment) {
-    Set<WarmStore.Key> keys = new HashSet<>();
+  static Set<StoreKey> listStoreKeys(Command.Deploy deployment) {
+    Set<StoreKey> keys = new HashSet<>();
     for (int task : deployment.placement().listTasks(deployment.workerIndex())) {
       KeyGroupRange keyGroups = KeyGroups.getRange(task, deployment.placement().getParallelism());
       deployment
           .operators()
-          .forEach(operator -> keys.add(new WarmStore.Key(operator.name(), keyGroups)));
+          .forEach(operator -> keys.add(new StoreKey(operator.name(), keyGroups)));
     }
     return keys;
   }
@@ -104,7 +104,7 @@ record TaskRestorer(
             task,
             new RetryingReadStore(objects, retrier, meter),
             deployment.firstCheckpoint());
-    WarmStore.Key key = new WarmStore.Key(node.name(), spec.keyGroups());
+    StoreKey key = new StoreKey(node.name(), spec.keyGroups());
     WarmStore warm = warmStores.get(key);
     KeyedStore store =
         retrier.callUntilSuccess(

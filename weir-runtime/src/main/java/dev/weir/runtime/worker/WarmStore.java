@@ -1,10 +1,10 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.state.DetachedRows;
-import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
+import dev.weir.state.WarmedTables;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,19 +14,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The rows of a store that no task has opened yet. Thread-safe. It is only a cache: after any
- * failure, the task loads its state as in a recovery.
+ * The rows and local tables of a store that no task has opened yet. Thread-safe. It is only a
+ * cache: after any failure, the task loads its state as in a recovery.
  */
 final class WarmStore {
   private static final Logger LOG = LoggerFactory.getLogger(WarmStore.class);
 
-  /** Identifies a store among those of a job. */
-  record Key(String operatorName, KeyGroupRange keyGroups) {}
+  /** The newest history that is downloaded in advance. The rest follows in the background. */
+  private static final long MAX_HISTORY_BYTES = 32 << 20;
 
   private final Executor executor;
 
   /** It never completes exceptionally. */
   private CompletableFuture<Optional<DetachedRows>> rows = createEmptyRows();
+
+  private @Nullable WarmedTables tables;
+  private boolean isClosed;
 
   /** Creates an empty store. {@code executor} runs its blocking calls. */
   WarmStore(Executor executor) {
@@ -51,6 +54,13 @@ final class WarmStore {
 
   private Optional<DetachedRows> loadRows(
       StateBackend backend, StoreSpec spec, Optional<DetachedRows> previous) {
+    try {
+      replaceTables(backend.warmTables(spec, MAX_HISTORY_BYTES));
+    } catch (IOException | RuntimeException failure) {
+      // A later checkpoint may have made a table garbage.
+      LOG.debug("Cannot download the tables of {} in advance", spec.taskName(), failure);
+      return previous;
+    }
     CompletableFuture<Optional<DetachedRows>> loaded;
     try (KeyedStore store = backend.openStore(spec, previous.orElse(null))) {
       loaded = store.retainRows();
@@ -59,6 +69,12 @@ final class WarmStore {
       return Optional.empty();
     }
     return loaded.resultNow();
+  }
+
+  private synchronized void replaceTables(@Nullable WarmedTables newTables) {
+    if (tables != null) tables.close();
+    tables = newTables;
+    if (isClosed && newTables != null) replaceTables(null);
   }
 
   synchronized CompletableFuture<?> awaitRows() {
@@ -73,8 +89,10 @@ final class WarmStore {
     return taken;
   }
 
-  /** Frees the rows in the background once they are loaded. */
+  /** Unpins the tables, and frees the rows in the background once they are loaded. */
   synchronized void close() {
+    isClosed = true;
+    replaceTables(null);
     var _ = rows.thenAcceptAsync(loaded -> loaded.ifPresent(DetachedRows::close), executor);
     rows = createEmptyRows();
   }

@@ -7,7 +7,6 @@ import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
-import dev.weir.runtime.worker.WarmStore.Key;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -45,7 +44,7 @@ final class WarmStores {
   private final WorkerContext context;
   private final AttemptId attempt;
   private final Executor executor;
-  private final Map<Key, WarmStore> storesByKey = new LinkedHashMap<>();
+  private final Map<StoreKey, WarmStore> storesByKey = new LinkedHashMap<>();
   private Command.@Nullable WarmUp nextCommand;
   private boolean isLoading;
   private boolean isRetired;
@@ -73,7 +72,7 @@ final class WarmStores {
     nextCommand = null;
     isLoading = command != null;
     if (command == null) return;
-    Map<Key, StoreSpec> specsByKey = createSpecs(command);
+    Map<StoreKey, StoreSpec> specsByKey = createSpecs(command);
     retainStores(specsByKey.keySet());
     List<CompletableFuture<?>> steps = new ArrayList<>();
     specsByKey.forEach(
@@ -95,13 +94,13 @@ final class WarmStores {
                 context.loop());
   }
 
-  private Map<Key, StoreSpec> createSpecs(Command.WarmUp command) {
-    Map<Key, StoreSpec> specsByKey = new LinkedHashMap<>();
+  private Map<StoreKey, StoreSpec> createSpecs(Command.WarmUp command) {
+    Map<StoreKey, StoreSpec> specsByKey = new LinkedHashMap<>();
     for (OperatorSnapshot operator : command.operators()) {
       for (int task : command.tasks()) {
         KeyGroupRange keyGroups = KeyGroups.getRange(task, command.parallelism());
         specsByKey.put(
-            new Key(operator.name(), keyGroups),
+            new StoreKey(operator.name(), keyGroups),
             new StoreSpec(
                 attempt.jobId(),
                 context.platform().objects().withPrefix(JobRecord.getPrefix(attempt.jobId())),
@@ -128,7 +127,7 @@ final class WarmStores {
   }
 
   /** Keeps the rows of {@code stores}, whose tasks are about to be cancelled at a barrier. */
-  void recordRetirement(Map<Key, KeyedStore> stores) {
+  void recordRetirement(Map<StoreKey, KeyedStore> stores) {
     isRetired = true;
     idleTickCount = 0;
     nextCommand = null;
@@ -143,14 +142,14 @@ final class WarmStores {
    * Releases all stores that {@code deployment} cannot use. The future gives the others when they
    * are ready or have timed out; a recovery does not wait. The caller closes them.
    */
-  CompletableFuture<Map<Key, WarmStore>> handOverStores(Command.Deploy deployment) {
+  CompletableFuture<Map<StoreKey, WarmStore>> handOverStores(Command.Deploy deployment) {
     nextCommand = null;
     boolean isSuccessor = deployment.attempt().epoch() == attempt.epoch() + 1;
     retainStores(isSuccessor ? TaskRestorer.listStoreKeys(deployment) : Set.of());
-    Map<Key, WarmStore> stores = new LinkedHashMap<>(storesByKey);
+    Map<StoreKey, WarmStore> stores = new LinkedHashMap<>(storesByKey);
     storesByKey.clear();
     if (!isRetired) return CompletableFuture.completedFuture(stores);
-    CompletableFuture<Map<Key, WarmStore>> result =
+    CompletableFuture<Map<StoreKey, WarmStore>> result =
         joinFutures(stores.values().stream().map(WarmStore::awaitRows).toList())
             .thenApply(_ -> stores);
     context.loop().scheduleEvent(HANDOVER_TIMEOUT, () -> result.complete(stores));
@@ -167,8 +166,8 @@ final class WarmStores {
     retainStores(Set.of());
   }
 
-  private void retainStores(Set<Key> keys) {
-    for (Key key : List.copyOf(storesByKey.keySet())) {
+  private void retainStores(Set<StoreKey> keys) {
+    for (StoreKey key : List.copyOf(storesByKey.keySet())) {
       if (!keys.contains(key)) Objects.requireNonNull(storesByKey.remove(key)).close();
     }
   }

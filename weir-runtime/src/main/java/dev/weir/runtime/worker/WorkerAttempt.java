@@ -102,9 +102,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   /** The commands that arrived before the job was loaded. */
   private final List<Command.AttemptCommand> earlyCommands = new ArrayList<>();
 
-  private final Map<WarmStore.Key, KeyedStore> openStores =
+  private final Map<StoreKey, KeyedStore> openStores =
       Collections.synchronizedMap(new LinkedHashMap<>());
-  private final CompletableFuture<Map<WarmStore.Key, WarmStore>> warmStores;
+  private final CompletableFuture<Map<StoreKey, WarmStore>> warmStores;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
   private @Nullable CheckpointUploader uploader;
@@ -123,7 +123,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   WorkerAttempt(
       WorkerContext context,
       Command.Deploy deployment,
-      CompletableFuture<Map<WarmStore.Key, WarmStore>> warmStores) {
+      CompletableFuture<Map<StoreKey, WarmStore>> warmStores) {
     this.warmStores = warmStores;
     this.context = context;
     this.deployment = deployment;
