@@ -1,10 +1,9 @@
 package dev.weir.cli.node;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiTokens;
 import dev.weir.cli.http.ReadServer;
-
-import dev.weir.api.ConfigurationException;
 import dev.weir.cli.run.WarmUpJob;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.runtime.platform.Platform;
