@@ -196,7 +196,7 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowRe
       String name, RowFormat<T> format, String... keyColumns) {
     if (keyColumns.length == 0)
       throw new ConfigurationException("The upsert stream " + name + " needs a key column");
-    return new OutputSchema<>(name, format, format.findColumns(List.of(keyColumns)), true);
+    return OutputSchema.forUpserts(name, format, List.of(keyColumns));
   }
 
   /** Writes upserts in the format of {@link RowFormat#forRecord}. */

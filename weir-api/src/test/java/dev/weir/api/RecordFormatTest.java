@@ -117,9 +117,11 @@ class RecordFormatTest {
     assertThatThrownBy(() -> InputFormat.forRecord(Tagged.class))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("Tagged.tags has the type java.util.Set");
-    assertThatThrownBy(() -> RowFormat.forRecord(Visit.class))
-        .isInstanceOf(ConfigurationException.class)
-        .hasMessageContaining("Visit.score is nullable");
+  }
+
+  @Test
+  void derivesNullFlagsOnlyForNullableComponents() {
+    assertThat(RowFormat.forRecord(Visit.class).nullFlags()).containsOnlyKeys("score");
   }
 
   private static List<String> formatRow(Row row) {

@@ -24,6 +24,11 @@ final class IcebergSink implements Sink {
   }
 
   @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
+  }
+
+  @Override
   public String describeLocation() {
     return location.describeLocation();
   }

@@ -42,8 +42,8 @@ final class RowPartitioner {
   List<@Nullable Object> computePartition(ColumnValues row) {
     for (int index = 0; index < fields.size(); index++) {
       Field field = fields.get(index);
-      Object value =
-          field.source() == null ? null : field.transform().apply(field.source().readValue(row));
+      Object source = field.source() == null ? null : field.source().readValue(row);
+      Object value = source == null ? null : field.transform().apply(source);
       if (Objects.equals(value, lastPartition.get(index))) continue;
       lastPartition = new ArrayList<>(lastPartition);
       lastPartition.set(index, value);

@@ -3,7 +3,7 @@ package dev.weir.iceberg;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
-import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.chunk.TypedRowReader;
 import dev.weir.connectors.chunk.TypedRowWriter;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a shard's rows of one schema into files, by partition. An upsert is a row in a data file
- * and its key in an equality delete file, which removes the key's rows of earlier commits.
+ * and its key in an equality delete file, which removes the key's rows of earlier commits. A delete
+ * is only the latter.
  *
  * <p>An open Parquet file needs much heap, so only the first partitions are written at once. The
  * rows of the others wait as chunks, and each of those partitions still gets few files.
@@ -42,6 +43,7 @@ final class ShardFiles implements Closeable {
   private final Shard shard;
   private final List<ContentFile<?>> finishedFiles;
   private final TypedRowReader.Schema schema;
+  private final RowFormat<ColumnValues> format;
   private final List<ParquetColumn> columns = new ArrayList<>();
   private final List<ParquetColumn> keyColumns;
   private final RowPartitioner partitioner;
@@ -65,13 +67,18 @@ final class ShardFiles implements Closeable {
     this.finishedFiles = finishedFiles;
     fileCount = finishedFiles.size();
     Table table = directory.table();
-    List<Column<ColumnValues>> sources = new ArrayList<>(schema.getFormat().columns());
+    format = schema.getStream().format();
+    List<Column<ColumnValues>> sources = new ArrayList<>(format.columns());
     sources.add(new Column.OfLong<>(TableDefinitions.CHECKPOINT_COLUMN, _ -> handle.checkpoint()));
     String timeColumn = catalog.getLocation().timeColumns().get(shard.stream());
     for (Column<ColumnValues> source : sources) {
       int fieldId = new TableDefinitions(catalog).checkColumn(shard.stream(), table, source);
       columns.add(
-          new ParquetColumn(source, ParquetValues.isEpochMillis(source, timeColumn), fieldId));
+          new ParquetColumn(
+              source,
+              ParquetColumn.findNullTest(format, source),
+              ParquetValues.isEpochMillis(source, timeColumn),
+              fieldId));
     }
     // An empty table has no row to delete.
     List<String> key =
@@ -153,6 +160,7 @@ final class ShardFiles implements Closeable {
         if (deleteFile == null) deleteFile = openFile(keyColumns, true);
         deleteFile.writeRow(row);
       }
+      if (format.isDelete(row)) return;
       if (dataFile == null) dataFile = openFile(columns, false);
       dataFile.writeRow(row);
       if (dataFile.getByteCount() >= targetFileBytes) finishOpenFiles();
@@ -160,9 +168,7 @@ final class ShardFiles implements Closeable {
 
     void bufferRow(ColumnValues row) {
       if (encoder == null) {
-        encoder =
-            TypedRowWriter.createEncoder(
-                new OutputSchema<>(shard.stream(), schema.getFormat(), List.of(), false), 0);
+        encoder = TypedRowWriter.createEncoder(schema.getStream(), 0);
         addBytes(ENCODER_BYTES);
       }
       int previousBytes = encoder.getBufferedByteCount();

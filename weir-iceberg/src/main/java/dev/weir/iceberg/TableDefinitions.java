@@ -125,7 +125,8 @@ final class TableDefinitions {
     Schema streamSchema = createSchema(stream);
     for (NestedField field : table.schema().columns()) {
       NestedField written = streamSchema.asStruct().field(field.name());
-      if (field.isRequired() && written == null) {
+      if (field.isRequired()
+          && (written == null || stream.format().nullFlags().containsKey(field.name()))) {
         throw catalog.createHalt(
             name,
             "requires a value in the column %s, which its stream does not always have. Make the column optional"

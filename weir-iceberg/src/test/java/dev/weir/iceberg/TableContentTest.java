@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.iceberg.expressions.Expressions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,13 @@ class TableContentTest {
 
   record Usage(long meter, long start, String text) {}
 
+  record Account(LocalDate day, String owner, @Nullable Long credit, @Nullable LocalDate paid) {}
+
+  private static final OutputSchema<Account> ACCOUNTS =
+      OutputSchema.forUpserts(
+          "accounts",
+          RowFormat.forRecord(Account.class).withDeletes(account -> account.owner() == null),
+          List.of("day"));
   private static final long DAY_MILLIS = 86_400_000;
   private static final RowFormat<Usage> USAGE_FORMAT = RowFormat.forRecord(Usage.class);
   private static final OutputSchema<Usage> USAGE =
@@ -121,19 +129,9 @@ class TableContentTest {
 
   @Test
   void writesEachTypeToParquetDirectory(@TempDir Path directory) throws IOException {
-    Sink sink =
-        Connectors.createSink(
-            new JobArguments(Map.of("output", "parquet://" + directory)), "output");
-    sink.prepareStreams(List.of(INVOICES), 1);
-    Shard shard = new Shard("invoices", 0);
-    try (SinkSession session =
-        sink.openSession(new TestOutput.Context("job", 1, List.of(INVOICES)))) {
-      SinkTransaction transaction =
-          session.beginTransaction(TestOutput.createCommit(1), Map.of(shard, 2L));
-      transaction.writeShard(shard, TestOutput.encodeRows(sink, INVOICES, INVOICE_ROWS));
-      transaction.commitTransaction();
-    }
-    Path file = directory.resolve("checkpoint-000000000001/invoices/part-0000.parquet");
+    Path file =
+        publishToDirectory("parquet://", directory, INVOICES, INVOICE_ROWS)
+            .resolve("part-0000.parquet");
     assertThat(database.reader.sendRequest("read_parquet", file.toString(), ""))
         .containsExactly(
             "int64|double|bool|string|timestamp[us, tz=UTC]|date32[day]|extension<arrow.uuid>|string|string",
@@ -222,6 +220,84 @@ class TableContentTest {
           .isInstanceOf(JobHaltedException.class)
           .hasMessageContaining("must never have changed");
     }
+  }
+
+  @Test
+  void storesNullsAndDeletesKeysInOpenAndBufferedPartitions() throws IOException {
+    try (TestOutput output = database.createOutput("&partition=accounts.day")) {
+      output.prepareStreams(List.of(ACCOUNTS));
+      output.publishRows(1, ACCOUNTS, List.of(createDelete(9)));
+      output.publishRows(
+          2,
+          ACCOUNTS,
+          List.of(
+              createUpsert(0, null),
+              createUpsert(1, 0L),
+              createUpsert(2, null),
+              createUpsert(3, 0L),
+              createDelete(4)));
+      assertThat(output.readRows("accounts")).hasSize(4).contains("1970-01-01|a|None|None|2");
+      output.publishRows(
+          3, ACCOUNTS, List.of(createDelete(0), createUpsert(1, null), createDelete(2)));
+      output.publishRows(4, ACCOUNTS, List.of(createUpsert(2, 7L)));
+      assertThat(output.readRows("accounts"))
+          .containsExactlyInAnyOrder(
+              "1970-01-02|a|None|None|3",
+              "1970-01-03|a|7|1970-01-08|4",
+              "1970-01-04|a|0|1970-01-01|2");
+    }
+  }
+
+  @Test
+  void marksNullsAndDeletesInDirectories(@TempDir Path directory) throws IOException {
+    List<Account> rows = List.of(createUpsert(0, null), createDelete(1), createUpsert(2, 0L));
+    Path file =
+        publishToDirectory("parquet://", directory.resolve("parquet"), ACCOUNTS, rows)
+            .resolve("part-0000.parquet");
+    assertThat(database.reader.sendRequest("read_parquet", file.toString(), ""))
+        .containsExactly(
+            "date32[day]|string|int64|date32[day]|bool",
+            "1970-01-01|a|None|None|False",
+            "1970-01-02|None|None|None|True",
+            "1970-01-03|a|0|1970-01-01|False");
+    assertThat(
+            publishToDirectory("", directory.resolve("json"), ACCOUNTS, rows)
+                .resolve("part-0000.jsonl"))
+        .hasContent(
+            """
+            {"day":"1970-01-01","owner":"a","credit":null,"paid":null}
+            {"day":"1970-01-02","weir_deleted":true}
+            {"day":"1970-01-03","owner":"a","credit":0,"paid":"1970-01-01"}
+            """);
+  }
+
+  private static Account createUpsert(long day, @Nullable Long credit) {
+    return new Account(
+        LocalDate.ofEpochDay(day),
+        "a",
+        credit,
+        credit == null ? null : LocalDate.ofEpochDay(credit));
+  }
+
+  private static Account createDelete(long day) {
+    return new Account(LocalDate.ofEpochDay(day), null, null, null);
+  }
+
+  /** Returns the directory of the stream's files. */
+  private static <T> Path publishToDirectory(
+      String scheme, Path directory, OutputSchema<T> stream, List<T> rows) throws IOException {
+    Sink sink =
+        Connectors.createSink(new JobArguments(Map.of("output", scheme + directory)), "output");
+    sink.prepareStreams(List.of(stream), 1);
+    Shard shard = new Shard(stream.name(), 0);
+    try (SinkSession session =
+        sink.openSession(new TestOutput.Context("job", 1, List.of(stream)))) {
+      SinkTransaction transaction =
+          session.beginTransaction(TestOutput.createCommit(1), Map.of(shard, (long) rows.size()));
+      transaction.writeShard(shard, TestOutput.encodeRows(sink, stream, rows));
+      transaction.commitTransaction();
+    }
+    return directory.resolve("checkpoint-000000000001").resolve(stream.name());
   }
 
   @Test

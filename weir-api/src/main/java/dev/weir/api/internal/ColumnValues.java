@@ -1,7 +1,9 @@
 package dev.weir.api.internal;
 
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -80,6 +82,19 @@ public final class ColumnValues {
     numbers = new long[columnCount];
     strings = new String[columnCount];
     Arrays.fill(strings, "");
+  }
+
+  /** Returns {@code schema} for rows that hold {@code storedColumns}, which include its flags. */
+  public static <T> OutputSchema<ColumnValues> convertSchema(
+      OutputSchema<T> schema, List<Column<T>> storedColumns) {
+    Function<Column<T>, Column<ColumnValues>> converter =
+        column ->
+            Type.fromColumn(column).createColumn(column.name(), storedColumns.indexOf(column));
+    return new OutputSchema<>(
+        schema.name(),
+        schema.format().convertColumns(converter),
+        schema.keyColumns().stream().map(converter).toList(),
+        schema.isUpsert());
   }
 
   /** Returns the index that a column of {@link Type#createColumn} reads, or -1 for any other. */

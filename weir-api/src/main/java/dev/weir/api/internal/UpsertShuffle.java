@@ -8,9 +8,8 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.api.sink.RowFormat;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The parts of a shuffle that sends all rows of one upsert key to one task. */
 public final class UpsertShuffle<T> {
@@ -31,7 +30,9 @@ public final class UpsertShuffle<T> {
 
   public UpsertShuffle(OutputSchema<T> schema) {
     this.schema = schema;
-    columns = schema.format().columns();
+    columns =
+        Stream.concat(schema.format().columns().stream(), schema.format().listFlags().stream())
+            .toList();
     keyIndexes = schema.keyColumns().stream().mapToInt(columns::indexOf).toArray();
   }
 
@@ -96,17 +97,6 @@ public final class UpsertShuffle<T> {
 
   /** Returns the stream's schema for the rows behind the shuffle. */
   public OutputSchema<ColumnValues> createOutputSchema() {
-    List<Column<ColumnValues>> valueColumns =
-        IntStream.range(0, columns.size())
-            .mapToObj(
-                index ->
-                    ColumnValues.Type.fromColumn(columns.get(index))
-                        .createColumn(columns.get(index).name(), index))
-            .toList();
-    return new OutputSchema<>(
-        schema.name(),
-        new RowFormat<>(valueColumns),
-        IntStream.of(keyIndexes).mapToObj(valueColumns::get).toList(),
-        true);
+    return ColumnValues.convertSchema(schema, columns);
   }
 }

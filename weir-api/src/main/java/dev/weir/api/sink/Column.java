@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 
-/** One named, typed field of an output row. Values are never null. */
+/** One named, typed field of an output row. {@link RowFormat} tells which values are null. */
 public sealed interface Column<T> {
   String name();
 

@@ -2,7 +2,6 @@ package dev.weir.api.sink;
 
 import static java.lang.invoke.MethodType.methodType;
 
-import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.RecordReflection;
 import java.lang.invoke.MethodHandle;
@@ -10,18 +9,26 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the columns of {@link RowFormat#forRecord}. */
 final class RecordColumns {
   /** Each attempt builds its job graph anew, and should find the getters compiled. */
-  private static final ClassValue<List<Column<Object>>> COLUMNS =
+  private static final ClassValue<RowFormat<Object>> FORMATS =
       new ClassValue<>() {
         @Override
-        protected List<Column<Object>> computeValue(Class<?> type) {
-          return RecordReflection.listComponents(type).stream()
-              .map(RecordColumns::deriveColumn)
-              .toList();
+        protected RowFormat<Object> computeValue(Class<?> type) {
+          List<RecordComponent> components = RecordReflection.listComponents(type);
+          RowFormat<Object> format =
+              new RowFormat<>(components.stream().map(RecordColumns::deriveColumn).toList());
+          for (RecordComponent component : components) {
+            if (RecordReflection.isNullable(component) && !component.getType().isPrimitive())
+              format =
+                  format.withNulls(
+                      RecordReflection.formatFieldName(component), createNullTest(component));
+          }
+          return format;
         }
       };
 
@@ -30,18 +37,19 @@ final class RecordColumns {
   private RecordColumns() {}
 
   @SuppressWarnings("unchecked") // The getters take any object, and cast it to the record class.
-  static <T> List<Column<T>> getColumns(Class<T> type) {
-    return (List<Column<T>>) (List<?>) COLUMNS.get(type);
+  static <T> RowFormat<T> getFormat(Class<T> type) {
+    return (RowFormat<T>) FORMATS.get(type);
+  }
+
+  private static Predicate<Object> createNullTest(RecordComponent component) {
+    Function<Object, @Nullable Object> getter =
+        createGetter(RecordReflection.findAccessor(component), Object.class);
+    return row -> getter.apply(row) == null;
   }
 
   private static Column<Object> deriveColumn(RecordComponent component) {
     String name = RecordReflection.formatFieldName(component);
     String location = RecordReflection.describeComponent(component);
-    if (RecordReflection.isNullable(component)) {
-      throw new ConfigurationException(
-          "Cannot derive a column: %s is nullable, but output values are never null"
-              .formatted(location));
-    }
     Class<?> type = methodType(component.getType()).unwrap().returnType();
     if (type == long.class || type == int.class || type == short.class || type == byte.class)
       return new Column.OfLong<>(name, createGetter(component, long.class));
@@ -71,6 +79,11 @@ final class RecordColumns {
               CHECK_NOT_NULL, 1, RecordReflection.describeComponent(component));
       accessor = MethodHandles.filterReturnValue(accessor, check.asType(methodType(type, type)));
     }
+    return createGetter(accessor, resultType);
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <G> G createGetter(MethodHandle accessor, Class<?> resultType) {
     return ClassCopies.createInstance(
         ClassCopies.defineCopy(
             MethodHandles.lookup(),
@@ -93,7 +106,7 @@ final class RecordColumns {
   @SuppressWarnings("UnusedMethod") // Called through CHECK_NOT_NULL.
   private static Object checkNotNull(@Nullable Object value, String location) {
     if (value == null) {
-      throw new IllegalArgumentException(location + " is null, but output values are never null");
+      throw new IllegalArgumentException(location + " is null, but is not annotated @Nullable");
     }
     return value;
   }

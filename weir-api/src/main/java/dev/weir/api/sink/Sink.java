@@ -37,6 +37,14 @@ public interface Sink {
       throws IOException {}
 
   /**
+   * Returns whether the sink applies {@link RowFormat#nullFlags} and {@link RowFormat#deleteFlag}.
+   * If not, a job that has either is refused.
+   */
+  default boolean supportsNullsAndDeletes() {
+    return false;
+  }
+
+  /**
    * Returns whether readers get rows in order only within one shard. If so, a job keeps the first
    * shard count of each stream that has key columns, because another count would move keys.
    */

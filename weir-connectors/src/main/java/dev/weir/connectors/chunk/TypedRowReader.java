@@ -3,13 +3,14 @@ package dev.weir.connectors.chunk;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one chunk of {@link TypedRowWriter}. */
 public final class TypedRowReader {
@@ -18,8 +19,7 @@ public final class TypedRowReader {
   /** The columns of a chunk. Chunks with equal columns share one instance. */
   public static final class Schema {
     private final boolean[] isString;
-    private final @Nullable Column<ColumnValues> keyColumn;
-    private final RowFormat<ColumnValues> format;
+    private final OutputSchema<ColumnValues> stream;
 
     private Schema(byte[] bytes) {
       ByteArrayInput input = new ByteArrayInput(bytes);
@@ -32,17 +32,40 @@ public final class TypedRowReader {
         columns.add(type.createColumn(input.readString(), index));
         isString[index] = columns.getLast() instanceof Column.OfString;
       }
-      keyColumn = keyIndex < 0 ? null : columns.get(keyIndex);
-      format = new RowFormat<>(columns.subList(0, valueCount));
+      boolean hasFlags = input.getPosition() < bytes.length;
+      List<Column<ColumnValues>> nullableColumns =
+          hasFlags ? readColumns(input, columns) : List.of();
+      List<Column<ColumnValues>> deleteKey = hasFlags ? readColumns(input, columns) : List.of();
+      int flagIndex = Math.max(valueCount, keyIndex + 1);
+      Map<String, Column.OfBoolean<ColumnValues>> nullFlags = new HashMap<>();
+      for (Column<ColumnValues> column : nullableColumns)
+        nullFlags.put(column.name(), (Column.OfBoolean<ColumnValues>) columns.get(flagIndex++));
+      boolean hasDeletes = !deleteKey.isEmpty();
+      stream =
+          new OutputSchema<>(
+              "",
+              new RowFormat<>(
+                  columns.subList(0, valueCount),
+                  nullFlags,
+                  hasDeletes ? (Column.OfBoolean<ColumnValues>) columns.get(flagIndex) : null),
+              hasDeletes || keyIndex < 0 ? deleteKey : List.of(columns.get(keyIndex)),
+              hasDeletes);
     }
 
-    /** Returns the stream's first key column, if it has one. */
-    public @Nullable Column<ColumnValues> getKeyColumn() {
-      return keyColumn;
+    private static List<Column<ColumnValues>> readColumns(
+        ByteArrayInput input, List<Column<ColumnValues>> allColumns) {
+      List<Column<ColumnValues>> columns = new ArrayList<>();
+      for (long count = input.readVarLong(); count > 0; count--)
+        columns.add(allColumns.get((int) input.readVarLong()));
+      return columns;
     }
 
-    public RowFormat<ColumnValues> getFormat() {
-      return format;
+    /**
+     * Returns the stream without its name. Unless it has deletes, it appears as an append stream
+     * with its first key column.
+     */
+    public OutputSchema<ColumnValues> getStream() {
+      return stream;
     }
   }
 

@@ -5,6 +5,7 @@ import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,9 @@ import java.util.stream.IntStream;
  * <pre>
  * chunk:  checkpoint, length of the schema, schema, rows
  * schema: count of value columns, 1 + index of the key column or 0, count of all columns,
- *         and for each column its type and name. Only the key may follow the value columns.
+ *         and for each column its type and name. Only the key and the flags follow the
+ *         value columns. A stream with flags then has the count and the indexes of its nullable
+ *         columns, and the count and the indexes of the columns that identify a deleted row.
  * row:    one bit for each column that differs from the previous row, in at least one byte; then
  *         for each of those its string, or the signed difference of its number
  * </pre>
@@ -48,10 +51,21 @@ public final class TypedRowWriter<T> {
       if (!allColumns.contains(keyColumn)) allColumns.add(keyColumn);
       schema.writeVarLong(1L + allColumns.indexOf(keyColumn));
     }
+    List<Column<T>> flags = stream.format().listFlags();
+    allColumns.addAll(flags);
     schema.writeVarLong(allColumns.size());
     for (Column<T> column : allColumns) {
       schema.writeString(ColumnValues.Type.fromColumn(column).name());
       schema.writeString(column.name());
+    }
+    if (!flags.isEmpty()) {
+      RowFormat<T> format = stream.format();
+      writeIndexes(
+          format.columns().stream()
+              .filter(column -> format.nullFlags().containsKey(column.name()))
+              .toList(),
+          allColumns);
+      writeIndexes(format.deleteFlag() == null ? List.of() : stream.keyColumns(), allColumns);
     }
     columns = allColumns.toArray(Column[]::new);
     isString = new boolean[columns.length];
@@ -64,6 +78,11 @@ public final class TypedRowWriter<T> {
             && IntStream.of(foundIndexes).allMatch(index -> index >= 0);
     valueIndexes = takesValues ? foundIndexes : IntStream.range(0, columns.length).toArray();
     current = new ColumnValues(columns.length);
+  }
+
+  private void writeIndexes(List<Column<T>> selectedColumns, List<Column<T>> allColumns) {
+    schema.writeVarLong(selectedColumns.size());
+    for (Column<T> column : selectedColumns) schema.writeVarLong(allColumns.indexOf(column));
   }
 
   public static <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {

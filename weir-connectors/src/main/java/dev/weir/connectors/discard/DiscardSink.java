@@ -35,6 +35,11 @@ public final class DiscardSink implements Sink {
   }
 
   @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
+  }
+
+  @Override
   public String describeLocation() {
     return "discard://" + commitFile;
   }

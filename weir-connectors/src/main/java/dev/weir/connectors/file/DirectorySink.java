@@ -39,6 +39,11 @@ public final class DirectorySink implements Sink {
   }
 
   @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
+  }
+
+  @Override
   public String describeLocation() {
     return output.path().toString();
   }

@@ -39,8 +39,7 @@ final class ParquetShardWriter implements ShardFormat.Writer {
     // An underscore sorts after the dot of the first file's extension.
     String suffix = fileCount == 0 ? "" : String.format(Locale.ROOT, "_%04d", fileCount);
     fileCount++;
-    List<ParquetColumn> columns =
-        schema.getFormat().columns().stream().map(ParquetColumn::new).toList();
+    List<ParquetColumn> columns = ParquetColumn.listColumns(schema.getStream());
     FileChannel channel = DurableFiles.createFile(Path.of(stem + suffix + ".parquet"));
     return new OpenFile(
         schema, channel, new ParquetRowWriter(Channels.newOutputStream(channel), columns));

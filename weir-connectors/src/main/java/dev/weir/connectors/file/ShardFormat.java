@@ -16,7 +16,7 @@ enum ShardFormat {
   JSON_LINES {
     @Override
     <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
-      JsonRowEncoder<T> rowEncoder = new JsonRowEncoder<>(stream.format());
+      JsonRowEncoder<T> rowEncoder = new JsonRowEncoder<>(stream);
       return new CompressedChunkEncoder<>(
           Content.JSON_LINES,
           (row, rows) -> {

@@ -7,18 +7,22 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a row as one JSON object in UTF-8, with no whitespace or line break. Immutable and
- * thread-safe.
+ * thread-safe. A delete has the key columns and {@code "weir_deleted":true}.
  *
  * <p>JSON has no non-finite numbers, so those are written as the strings {@code "NaN"}, {@code
  * "Infinity"} and {@code "-Infinity"}. UTF-8 has no unpaired surrogates, so those are escaped.
  */
 public final class JsonRowEncoder<T> {
   private static final int MAX_LONG_BYTES = 20;
+  private static final byte[] NULL = "null".getBytes(UTF_8);
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
 
@@ -27,8 +31,27 @@ public final class JsonRowEncoder<T> {
   /** The bytes before each column's value, and then those after the last value. */
   private final byte[][] delimiters;
 
-  @SuppressWarnings("unchecked")
+  private final RowFormat<T> format;
+  private final boolean hasFlags;
+  private final @Nullable JsonRowEncoder<T> deleteEncoder;
+
+  /** Creates an encoder for a format without deletes. */
   public JsonRowEncoder(RowFormat<T> format) {
+    this(new OutputSchema<>("", format, List.of(), false));
+  }
+
+  @SuppressWarnings("unchecked")
+  public JsonRowEncoder(OutputSchema<T> stream) {
+    format = stream.format();
+    hasFlags = !format.listFlags().isEmpty();
+    Column<T> deleteFlag = format.deleteFlag();
+    deleteEncoder =
+        deleteFlag == null
+            ? null
+            : new JsonRowEncoder<>(
+                new RowFormat<>(
+                    Stream.concat(stream.keyColumns().stream().distinct(), Stream.of(deleteFlag))
+                        .toList()));
     List<Column<T>> columnList = format.columns();
     columns = columnList.toArray(Column[]::new);
     delimiters = new byte[columns.length + 1][];
@@ -37,6 +60,11 @@ public final class JsonRowEncoder<T> {
       delimiters[index] = (separator + quoteString(columns[index].name()) + ":").getBytes(UTF_8);
     }
     delimiters[columns.length] = (columns.length == 0 ? "{}" : "}").getBytes(UTF_8);
+  }
+
+  /** Returns whether a row may have a null or be a delete, which only {@link #writeRow} handles. */
+  public boolean hasFlags() {
+    return hasFlags;
   }
 
   public int getColumnCount() {
@@ -54,9 +82,14 @@ public final class JsonRowEncoder<T> {
 
   /** Appends {@code row} to {@code output}. */
   public void writeRow(T row, ByteArrayOutput output) {
+    if (deleteEncoder != null && format.isDelete(row)) {
+      deleteEncoder.writeRow(row, output);
+      return;
+    }
     for (int index = 0; index < columns.length; index++) {
       writeBytes(delimiters[index], output);
-      writeValue(index, row, output);
+      if (hasFlags && format.isNull(columns[index], row)) writeBytes(NULL, output);
+      else writeValue(index, row, output);
     }
     writeBytes(delimiters[columns.length], output);
   }

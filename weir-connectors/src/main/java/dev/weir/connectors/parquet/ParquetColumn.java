@@ -11,9 +11,14 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -25,18 +30,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * One column of a Parquet file.
  *
+ * @param isNull tells the rows without a value; null if the column is required
  * @param isEpochMillis whether {@code source} is an integer column that is stored as a timestamp
  * @param fieldId the column's identifier in an Iceberg table, or 0
  */
-public record ParquetColumn(Column<ColumnValues> source, boolean isEpochMillis, int fieldId) {
+public record ParquetColumn(
+    Column<ColumnValues> source,
+    @Nullable Predicate<? super ColumnValues> isNull,
+    boolean isEpochMillis,
+    int fieldId) {
   private static final int UUID_BYTES = 16;
 
-  public ParquetColumn(Column<ColumnValues> source) {
-    this(source, false, 0);
+  /** Returns the columns of a file that has a stream's deletes as rows, with a flag. */
+  public static List<ParquetColumn> listColumns(OutputSchema<ColumnValues> stream) {
+    RowFormat<ColumnValues> format = stream.format();
+    Column<ColumnValues> deleteFlag = format.deleteFlag();
+    List<ParquetColumn> columns = new ArrayList<>();
+    for (Column<ColumnValues> column : format.columns()) {
+      Predicate<? super ColumnValues> isNull =
+          deleteFlag == null || stream.keyColumns().contains(column)
+              ? findNullTest(format, column)
+              : row -> format.isDelete(row) || format.isNull(column, row);
+      columns.add(new ParquetColumn(column, isNull, false, 0));
+    }
+    if (deleteFlag != null) columns.add(new ParquetColumn(deleteFlag, null, false, 0));
+    return columns;
+  }
+
+  public static @Nullable Predicate<? super ColumnValues> findNullTest(
+      RowFormat<ColumnValues> format, Column<ColumnValues> column) {
+    Column.OfBoolean<ColumnValues> flag = format.nullFlags().get(column.name());
+    return flag == null ? null : flag.getter();
   }
 
   /** Returns the value as the file stores it: a time in microseconds, and a date in days. */
-  public Object readValue(ColumnValues row) {
+  public @Nullable Object readValue(ColumnValues row) {
+    if (isNull != null && isNull.test(row)) return null;
     return switch (source) {
       case Column.OfLong<ColumnValues> longs -> readLong(longs, row);
       case Column.OfDouble<ColumnValues> doubles -> doubles.getter().applyAsDouble(row);
@@ -52,7 +81,7 @@ public record ParquetColumn(Column<ColumnValues> source, boolean isEpochMillis, 
   }
 
   PrimitiveType createType() {
-    Repetition repetition = Repetition.REQUIRED;
+    Repetition repetition = isNull == null ? Repetition.REQUIRED : Repetition.OPTIONAL;
     Types.PrimitiveBuilder<PrimitiveType> type =
         switch (isEpochMillis ? ColumnValues.Type.INSTANT : ColumnValues.Type.fromColumn(source)) {
           case LONG -> Types.primitive(INT64, repetition);
@@ -74,25 +103,37 @@ public record ParquetColumn(Column<ColumnValues> source, boolean isEpochMillis, 
 
   /** Returns a function that appends a row's value to the column. One thread may use it. */
   BiConsumer<ColumnValues, ColumnWriter> createAppender() {
+    Predicate<? super ColumnValues> nullTest = isNull;
+    if (nullTest == null) return createValueAppender(0);
+    BiConsumer<ColumnValues, ColumnWriter> values = createValueAppender(1);
+    return (row, writer) -> {
+      if (nullTest.test(row)) writer.writeNull(0, 0);
+      else values.accept(row, writer);
+    };
+  }
+
+  private BiConsumer<ColumnValues, ColumnWriter> createValueAppender(int definitionLevel) {
     return switch (source) {
       case Column.OfLong<ColumnValues> longs ->
-          (row, writer) -> writer.write(readLong(longs, row), 0, 0);
+          (row, writer) -> writer.write(readLong(longs, row), 0, definitionLevel);
       case Column.OfDouble<ColumnValues> doubles ->
-          (row, writer) -> writer.write(doubles.getter().applyAsDouble(row), 0, 0);
+          (row, writer) -> writer.write(doubles.getter().applyAsDouble(row), 0, definitionLevel);
       case Column.OfBoolean<ColumnValues> booleans ->
-          (row, writer) -> writer.write(booleans.getter().test(row), 0, 0);
-      case Column.OfString<ColumnValues> strings -> new TextAppender(strings);
+          (row, writer) -> writer.write(booleans.getter().test(row), 0, definitionLevel);
+      case Column.OfString<ColumnValues> strings -> new TextAppender(strings, definitionLevel);
     };
   }
 
   /** Converts a text once for each run of rows that repeat it. */
   private static final class TextAppender implements BiConsumer<ColumnValues, ColumnWriter> {
     private final Column.OfString<ColumnValues> column;
+    private final int definitionLevel;
     private @Nullable String lastText;
     private Object lastValue = Binary.EMPTY;
 
-    TextAppender(Column.OfString<ColumnValues> column) {
+    TextAppender(Column.OfString<ColumnValues> column, int definitionLevel) {
       this.column = column;
+      this.definitionLevel = definitionLevel;
     }
 
     @Override
@@ -108,9 +149,9 @@ public record ParquetColumn(Column<ColumnValues> source, boolean isEpochMillis, 
             };
       }
       switch (lastValue) {
-        case Long micros -> writer.write(micros.longValue(), 0, 0);
-        case Integer days -> writer.write(days.intValue(), 0, 0);
-        default -> writer.write((Binary) lastValue, 0, 0);
+        case Long micros -> writer.write(micros.longValue(), 0, definitionLevel);
+        case Integer days -> writer.write(days.intValue(), 0, definitionLevel);
+        default -> writer.write((Binary) lastValue, 0, definitionLevel);
       }
     }
 

@@ -58,6 +58,7 @@ public final class ParquetValues {
     for (int index = 0; index < columns.size(); index++) {
       if (!(columns.get(index) instanceof Column.OfString<?> column)) continue;
       String text = row.strings[index];
+      if (text.isEmpty()) continue; // Also the placeholder of an absent value.
       boolean needsParsing =
           switch (column.type()) {
             // Only a year outside [0, 9999] has a sign, and only nanoseconds make the text longer.

@@ -8,11 +8,13 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Writes rows as tuples of the binary COPY format, with the checkpoint as the last field.
+ * Writes rows as tuples of the binary COPY format, followed by the checkpoint and, if the stream
+ * has deletes, the delete flag. A delete has only its key.
  *
  * <p>Invariant: the server stores every tuple exactly, after {@link TimeColumns} has converted it.
  * Any other value halts the job here, before its checkpoint is saved, so a corrected job can
@@ -29,6 +31,8 @@ final class CopyRowEncoder<T> {
 
   static final byte[] COPY_TRAILER = {-1, -1};
 
+  static final int NULL_LENGTH = -1;
+
   /** A B-tree entry has at most 2,704 bytes; the rest is for 32 columns' headers and integers. */
   private static final int MAX_TEXT_KEY_BYTES = 2_176;
 
@@ -39,6 +43,7 @@ final class CopyRowEncoder<T> {
   private static final int MAX_INLINE_TEXT_BYTES = 24;
 
   private final String streamName;
+  private final RowFormat<T> format;
   private final List<Column<T>> columns;
   private final boolean[] isKeyColumn;
   private final long checkpoint;
@@ -46,7 +51,8 @@ final class CopyRowEncoder<T> {
   CopyRowEncoder(OutputSchema<T> stream, long checkpoint) {
     this.checkpoint = checkpoint;
     streamName = stream.name();
-    columns = stream.format().columns();
+    format = stream.format();
+    columns = format.columns();
     List<Column<T>> keyColumns = stream.isUpsert() ? stream.keyColumns() : List.of();
     isKeyColumn = new boolean[columns.size()];
     for (Column<T> column : keyColumns) isKeyColumn[columns.indexOf(column)] = true;
@@ -59,6 +65,9 @@ final class CopyRowEncoder<T> {
             .mapToInt(
                 column -> column instanceof Column.OfString ? MAX_INLINE_TEXT_BYTES : Long.BYTES)
             .sum();
+    // A null bitmap and the delete flag, with their padding.
+    if (!stream.format().listFlags().isEmpty())
+      rowBytes += columns.size() / Byte.SIZE + 2 * Long.BYTES;
     if (rowBytes <= MAX_ROW_BYTES) return;
     throw new ConfigurationException(
         "The %d columns of the stream %s can take %d bytes, but a PostgreSQL row has %d. Split the stream."
@@ -66,19 +75,22 @@ final class CopyRowEncoder<T> {
   }
 
   void writeRow(T row, ByteArrayOutput output) {
-    int fieldCount = columns.size() + 1;
+    boolean hasDeletes = format.deleteFlag() != null;
+    boolean isDelete = format.isDelete(row);
+    int fieldCount = columns.size() + (hasDeletes ? 2 : 1);
     output.writeByte(fieldCount >> Byte.SIZE);
     output.writeByte(fieldCount);
     int remainingKeyBytes = MAX_TEXT_KEY_BYTES;
     for (int index = 0; index < isKeyColumn.length; index++) {
+      if ((isDelete && !isKeyColumn[index]) || format.isNull(columns.get(index), row)) {
+        writeLength(NULL_LENGTH, output);
+        continue;
+      }
       switch (columns.get(index)) {
         case Column.OfLong<T> column -> writeLong(column.getter().applyAsLong(row), output);
         case Column.OfDouble<T> column ->
             writeLong(encodeDouble(column, row, isKeyColumn[index]), output);
-        case Column.OfBoolean<T> column -> {
-          writeLength(1, output);
-          output.writeByte(column.getter().test(row) ? 1 : 0);
-        }
+        case Column.OfBoolean<T> column -> writeBoolean(column.getter().test(row), output);
         case Column.OfString<T> column -> {
           String text = column.getter().apply(row);
           byte[] bytes = encodeText(column, text);
@@ -97,6 +109,7 @@ final class CopyRowEncoder<T> {
       }
     }
     writeLong(checkpoint, output);
+    if (hasDeletes) writeBoolean(isDelete, output);
   }
 
   private long encodeDouble(Column.OfDouble<T> column, T row, boolean isKey) {
@@ -132,6 +145,11 @@ final class CopyRowEncoder<T> {
   // COPY is big-endian, and ByteArrayOutput is little-endian.
   private static void writeLength(int length, ByteArrayOutput output) {
     output.writeInt(Integer.reverseBytes(length));
+  }
+
+  private static void writeBoolean(boolean value, ByteArrayOutput output) {
+    writeLength(1, output);
+    output.writeByte(value ? 1 : 0);
   }
 
   private static void writeLong(long value, ByteArrayOutput output) {

@@ -35,6 +35,11 @@ final class PostgresSink implements Sink {
   }
 
   @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
+  }
+
+  @Override
   public String describeLocation() {
     return location.describeLocation();
   }

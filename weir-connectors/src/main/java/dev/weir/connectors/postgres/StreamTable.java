@@ -37,12 +37,19 @@ final class StreamTable {
   /** Empty for an append stream. */
   private final List<String> keyColumns;
 
+  private final Set<String> nullableColumns;
+  private final boolean hasDeletes;
   private final String columnList;
   private final String keyList;
   private final TimeColumns timeColumns;
 
-  /** Returns the last row of each key in the temporary table, in key order. */
+  /**
+   * Returns the last row of each key in the temporary table, in key order, unless it is a delete.
+   */
   private final String upsertQuery;
+
+  /** Selects the rows whose key's last row in the temporary table is a delete. */
+  private final @Nullable String deleteCondition;
 
   private final UpsertCheck upsertCheck;
 
@@ -57,16 +64,32 @@ final class StreamTable {
       checkUnreservedName(column.name());
       typesByColumn.put(column.name(), getSqlType(column));
     }
+    nullableColumns = stream.format().nullFlags().keySet();
+    hasDeletes = stream.format().deleteFlag() != null;
     timeColumns = new TimeColumns(stream);
     typesByColumn.put("weir_checkpoint", "bigint");
     keyColumns =
         stream.isUpsert() ? stream.keyColumns().stream().map(Column::name).toList() : List.of();
     columnList = typesByColumn.keySet().stream().map(Identifiers::quoteName).collect(joining(", "));
     keyList = keyColumns.stream().map(Identifiers::quoteName).collect(joining(", "));
-    upsertQuery =
+    String lastRowQuery =
         "SELECT DISTINCT ON (%1$s) %2$s FROM %3$s ORDER BY %1$s, weir_row_index DESC"
-            .formatted(keyList, columnList, temporaryTable);
-    upsertCheck = new UpsertCheck(table, upsertQuery, typesByColumn.keySet(), keyColumns);
+            .formatted(keyList, formatCopyColumns(), temporaryTable);
+    upsertQuery =
+        hasDeletes
+            ? "SELECT %s FROM (%s) last WHERE NOT weir_deleted".formatted(columnList, lastRowQuery)
+            : lastRowQuery;
+    deleteCondition =
+        hasDeletes
+            ? "(%1$s) IN (SELECT %1$s FROM (%2$s) last WHERE weir_deleted)"
+                .formatted(keyList, lastRowQuery)
+            : null;
+    upsertCheck =
+        new UpsertCheck(table, upsertQuery, deleteCondition, typesByColumn.keySet(), keyColumns);
+  }
+
+  private String formatCopyColumns() {
+    return hasDeletes ? columnList + ", weir_deleted" : columnList;
   }
 
   boolean isUpsert() {
@@ -78,6 +101,7 @@ final class StreamTable {
     if (database.hasTable(table)) {
       checkDefinition(database);
       checkNoOtherRequiredColumn(database);
+      checkNullableColumns(database);
     } else {
       database.executeStatement(formatCreateStatement());
     }
@@ -86,8 +110,8 @@ final class StreamTable {
   private String formatCreateStatement() {
     return isUpsert()
         ? "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
-            .formatted(table, formatColumnDefinitions(), keyList, UPSERT_FILL_FACTOR)
-        : "CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions());
+            .formatted(table, formatColumnDefinitions(nullableColumns), keyList, UPSERT_FILL_FACTOR)
+        : "CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions(nullableColumns));
   }
 
   /**
@@ -148,13 +172,16 @@ final class StreamTable {
   /** Prepares the connection for {@link #mergeUpserts}. */
   void createTemporaryTable(Database database) throws SQLException {
     database.executeStatement(
-        "CREATE TEMPORARY TABLE %s (%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
-            .formatted(temporaryTable, formatColumnDefinitions()));
+        "CREATE TEMPORARY TABLE %s (%s%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
+            .formatted(
+                temporaryTable,
+                formatColumnDefinitions(typesByColumn.keySet()),
+                hasDeletes ? ", weir_deleted boolean" : ""));
   }
 
   String formatCopyStatement() {
     return "COPY %s (%s) FROM STDIN (FORMAT binary)"
-        .formatted(isUpsert() ? temporaryTable : table, columnList);
+        .formatted(isUpsert() ? temporaryTable : table, formatCopyColumns());
   }
 
   /** Returns the tuples of a staged chunk in the form that the COPY statement expects. */
@@ -167,6 +194,8 @@ final class StreamTable {
    * constraint is named, because a column list also selects unique indexes with a coarser equality.
    */
   void mergeUpserts(Database database) throws SQLException {
+    if (deleteCondition != null)
+      database.executeStatement("DELETE FROM " + table + " WHERE " + deleteCondition);
     String assignments =
         typesByColumn.keySet().stream()
             .filter(name -> !keyColumns.contains(name))
@@ -256,6 +285,22 @@ final class StreamTable {
             .formatted(table, changes));
   }
 
+  private void checkNullableColumns(Database database) throws SQLException {
+    String changes =
+        database
+            .queryValues(
+                "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass AND attnum > 0 AND attnotnull ORDER BY attnum",
+                table)
+            .stream()
+            .filter(nullableColumns::contains)
+            .map(name -> "ALTER " + quoteName(name) + " DROP NOT NULL")
+            .collect(joining(", "));
+    if (changes.isEmpty()) return;
+    throw new JobHaltedException(
+        "Table %1$s requires a value in a nullable column of the stream. Run this statement and try again: ALTER TABLE %1$s %2$s"
+            .formatted(table, changes));
+  }
+
   /** A crash empties an unlogged table, or partition, and leaves the commit records. */
   static void checkLogged(Database database, Collection<StreamTable> tables, ProgressTable progress)
       throws SQLException {
@@ -335,9 +380,14 @@ final class StreamTable {
             .formatted(table, descriptions.getFirst()));
   }
 
-  private String formatColumnDefinitions() {
+  private String formatColumnDefinitions(Set<String> nullableNames) {
     return typesByColumn.entrySet().stream()
-        .map(column -> quoteName(column.getKey()) + " " + column.getValue() + " NOT NULL")
+        .map(
+            column ->
+                quoteName(column.getKey())
+                    + " "
+                    + column.getValue()
+                    + (nullableNames.contains(column.getKey()) ? "" : " NOT NULL"))
         .collect(joining(", "));
   }
 

@@ -89,6 +89,10 @@ final class TimeColumns {
       output.putShort(fieldCount);
       for (int index = 0; index < fieldCount; index++) {
         int length = input.getInt();
+        if (length == CopyRowEncoder.NULL_LENGTH) {
+          output.putInt(length);
+          continue;
+        }
         if (index < isTimeColumn.length && isTimeColumn[index]) {
           String text = new String(tuples, input.position(), length, US_ASCII);
           String column = stream.format().columns().get(index).name();

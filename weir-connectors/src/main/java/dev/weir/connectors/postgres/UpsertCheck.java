@@ -6,6 +6,7 @@ import dev.weir.api.JobHaltedException;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads upserts back from a table on which a trigger, a rule or an inheriting table can change the
@@ -30,11 +31,16 @@ final class UpsertCheck {
 
   /**
    * @param upsertQuery returns the last upsert of each key in the current batch
+   * @param deleteCondition selects the rows that the batch deletes, if the stream has deletes
    */
   UpsertCheck(
-      String table, String upsertQuery, Collection<String> columns, List<String> keyColumns) {
+      String table,
+      String upsertQuery,
+      @Nullable String deleteCondition,
+      Collection<String> columns,
+      List<String> keyColumns) {
     this.table = table;
-    mismatchQuery =
+    String upsertMismatchQuery =
         """
         SELECT 'the key (' || left(concat_ws(', ', %3$s), 200) || ') has '
           || CASE count(actual.tableoid) WHEN 1 THEN 'a row with other values' ELSE count(actual.tableoid) || ' rows' END
@@ -48,6 +54,15 @@ final class UpsertCheck {
                 qualifyColumns("actual", keyColumns),
                 qualifyColumns("expected", columns),
                 qualifyColumns("actual", columns));
+    mismatchQuery =
+        deleteCondition == null
+            ? upsertMismatchQuery
+            : "(%s) UNION ALL (SELECT 'the deleted key (' || left(concat_ws(', ', %s), 200) || ') has a row' FROM %s actual WHERE %s LIMIT 1)"
+                .formatted(
+                    upsertMismatchQuery,
+                    qualifyColumns("actual", keyColumns),
+                    table,
+                    deleteCondition);
   }
 
   /**
@@ -60,7 +75,7 @@ final class UpsertCheck {
     List<String> mismatches = database.queryValues(mismatchQuery);
     if (mismatches.isEmpty()) return;
     throw new JobHaltedException(
-        ("Table %s did not apply an upsert: %s; expected one row with the stream's values. Correct or drop %s, leave at most one row for each key, and resume."
+        ("Table %s did not apply an upsert: %s; expected one row with the stream's values, or none after a delete. Correct or drop %s, leave at most one row for each key, and resume."
                 + " To partition the table, use PARTITION BY.")
             .formatted(table, mismatches.getFirst(), String.join(" or ", customizations)));
   }

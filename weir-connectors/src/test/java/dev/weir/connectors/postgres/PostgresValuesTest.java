@@ -1,5 +1,7 @@
 package dev.weir.connectors.postgres;
 
+import static dev.weir.connectors.Account.createDelete;
+import static dev.weir.connectors.Account.createUpsert;
 import static dev.weir.connectors.SinkFixtures.createCommit;
 import static dev.weir.connectors.SinkFixtures.encodeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,6 +18,7 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecord;
+import dev.weir.connectors.Account;
 import dev.weir.connectors.Invoice;
 import dev.weir.connectors.SinkFixtures.Context;
 import dev.weir.connectors.text.JsonRecordDecoder;
@@ -121,6 +124,49 @@ class PostgresValuesTest {
                 """))
         .isEqualTo(
             times.stream().map(time -> time.getEpochSecond() + " " + time.getNano()).toList());
+  }
+
+  @Test
+  void storesNullsAndAppliesEachKeysLastDelete() throws Exception {
+    OutputSchema<Account> stream = Account.createStream("region", "id");
+    publishRows(
+        stream,
+        List.of(
+            createUpsert(1, 5L), createUpsert(2, 5L), createUpsert(3, 5L), createUpsert(4, 5L)));
+    publishRows(
+        stream,
+        List.of(
+            createUpsert(1, null),
+            createUpsert(2, 6L),
+            createDelete(2),
+            createDelete(3),
+            createUpsert(3, 0L),
+            createDelete(9)));
+
+    assertThat(
+            queryValues(
+                "SELECT concat_ws(' ', id, credit, extract(epoch FROM paid)::int) FROM rows ORDER BY id"))
+        .containsExactly("1", "3 0 0", "4 5 5");
+  }
+
+  @Test
+  void refusesRequiredColumnForNullsAndTriggerThatKeepsDeletedRow() throws Exception {
+    OutputSchema<Account> stream = Account.createStream("id");
+    publishRows(stream, List.of(createUpsert(1, 5L)));
+    executeStatement("ALTER TABLE rows ALTER credit SET NOT NULL");
+    assertThatThrownBy(() -> sink.prepareStreams(List.of(stream), 1))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageEndingWith("ALTER \"credit\" DROP NOT NULL");
+
+    executeStatement("ALTER TABLE rows ALTER credit DROP NOT NULL");
+    executeStatement(
+        "CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
+    executeStatement(
+        "CREATE TRIGGER keep BEFORE DELETE ON rows FOR EACH ROW EXECUTE FUNCTION skip()");
+    publishRows(stream, List.of(createUpsert(2, null), createDelete(3)));
+    assertThatThrownBy(() -> publishRows(stream, List.of(createDelete(1))))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("the deleted key (1) has a row");
   }
 
   /** The previous release staged and stored an {@code Instant} exactly like its text. */

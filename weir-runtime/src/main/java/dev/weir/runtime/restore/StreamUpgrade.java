@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Fits the output streams of a new version of a job to the saved ones, or refuses the version.
@@ -19,13 +20,13 @@ import java.util.TreeMap;
 public final class StreamUpgrade {
   private StreamUpgrade() {}
 
-  /** Returns the name and type of each column, by output stream. */
+  /** Returns the name and type of each column and flag, by output stream. */
   static Map<String, List<String>> describeColumns(JobGraph graph) {
     Map<String, List<String>> columnsByStream = new TreeMap<>();
     for (OutputSchema<?> stream : graph.getOutputSchemas()) {
       columnsByStream.put(
           stream.name(),
-          stream.format().columns().stream()
+          Stream.concat(stream.format().columns().stream(), stream.format().listFlags().stream())
               .map(column -> column.name() + " " + describeType(column))
               .toList());
     }

@@ -6,7 +6,6 @@ import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
-import dev.weir.api.sink.RowFormat;
 import dev.weir.state.KeyGroups;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +30,8 @@ final class UpsertCodec<T> {
   UpsertCodec(OutputSchema<T> schema) {
     List<Column<T>> keyColumns = schema.keyColumns().stream().distinct().toList();
     columns =
-        Stream.concat(keyColumns.stream(), schema.format().columns().stream())
+        Stream.of(keyColumns, schema.format().columns(), schema.format().listFlags())
+            .flatMap(List::stream)
             .distinct()
             .toArray(Column[]::new);
     isString = new boolean[columns.length];
@@ -39,17 +39,7 @@ final class UpsertCodec<T> {
       isString[index] = columns[index] instanceof Column.OfString<T>;
     keyColumnCount = keyColumns.size();
     reader = ColumnReader.getReader(List.of(columns));
-    decodedSchema =
-        new OutputSchema<>(
-            schema.name(),
-            new RowFormat<>(schema.format().columns().stream().map(this::convertColumn).toList()),
-            schema.keyColumns().stream().map(this::convertColumn).toList(),
-            true);
-  }
-
-  private Column<ColumnValues> convertColumn(Column<T> column) {
-    return ColumnValues.Type.fromColumn(column)
-        .createColumn(column.name(), Arrays.asList(columns).indexOf(column));
+    decodedSchema = ColumnValues.convertSchema(schema, List.of(columns));
   }
 
   /** Returns the stream's schema for the results of {@link #readRow} and {@link #decodeRow}. */

@@ -104,7 +104,7 @@ final class UpsertKeyCheck<T> {
             case Instant _ -> format.withInstant("", Instant.class::cast);
             case LocalDate _ -> format.withDate("", LocalDate.class::cast);
             case UUID _ -> format.withUuid("", UUID.class::cast);
-            case Record record ->
+            case Record record when RowFormat.forRecord(record.getClass()).nullFlags().isEmpty() ->
                 (RowFormat<Object>) (RowFormat<?>) RowFormat.forRecord(record.getClass());
             default -> throw createHalt("no column type matches the function's key");
           })

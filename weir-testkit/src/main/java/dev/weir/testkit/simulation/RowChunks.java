@@ -5,6 +5,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.RowFormat;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +18,14 @@ final class RowChunks {
     return new ChunkEncoder<>() {
       @Override
       public void appendRow(T row) {
-        for (Column<T> column : stream.format().columns()) {
+        RowFormat<T> format = stream.format();
+        boolean isDelete = format.isDelete(row);
+        if (format.deleteFlag() != null) output.writeByte(isDelete ? 1 : 0);
+        for (Column<T> column : format.columns()) {
+          if (isDelete && !stream.keyColumns().contains(column)) continue;
+          boolean isNull = format.isNull(column, row);
+          if (format.nullFlags().containsKey(column.name())) output.writeByte(isNull ? 1 : 0);
+          if (isNull) continue;
           switch (column) {
             case Column.OfLong<T> typed -> output.writeLong(typed.getter().applyAsLong(row));
             case Column.OfDouble<T> typed ->
@@ -47,7 +55,13 @@ final class RowChunks {
     ByteArrayInput input = new ByteArrayInput(chunk);
     while (input.getPosition() < chunk.length) {
       List<Object> row = new ArrayList<>(stream.format().columns().size());
+      boolean isDelete = stream.format().deleteFlag() != null && input.readByte() != 0;
       for (Column<?> column : stream.format().columns()) {
+        if ((isDelete && !stream.keyColumns().contains(column))
+            || (stream.format().nullFlags().containsKey(column.name()) && input.readByte() != 0)) {
+          row.add(SimulatedSink.NULL_VALUE);
+          continue;
+        }
         row.add(
             switch (column) {
               case Column.OfLong<?> _ -> input.readLong();
@@ -56,6 +70,7 @@ final class RowChunks {
               case Column.OfString<?> _ -> input.readString();
             });
       }
+      if (isDelete) row.add(SimulatedSink.DELETE_MARK);
       rows.add(row);
     }
     return rows;

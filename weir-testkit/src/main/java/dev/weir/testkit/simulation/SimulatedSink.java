@@ -34,6 +34,12 @@ import java.util.function.ObjLongConsumer;
  * shard that is written twice has its rows twice.
  */
 public final class SimulatedSink implements Sink {
+  /** Stands for null among a row's values. */
+  public static final Object NULL_VALUE = Optional.empty();
+
+  /** Follows the values of a delete. */
+  static final Object DELETE_MARK = true;
+
   private static final int MAX_GROUP_BYTES = 256;
   private static final Comparator<Shard> SHARD_ORDER =
       Comparator.comparing(Shard::stream).thenComparingInt(Shard::index);
@@ -103,6 +109,11 @@ public final class SimulatedSink implements Sink {
 
   public Collection<OutputSchema<?>> getSchemas() {
     return Collections.unmodifiableCollection(schemas.values());
+  }
+
+  @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
   }
 
   @Override

@@ -65,6 +65,11 @@ public final class KafkaSink implements Sink {
   }
 
   @Override
+  public boolean supportsNullsAndDeletes() {
+    return true;
+  }
+
+  @Override
   public String describeLocation() {
     return settings.location().toString();
   }

@@ -10,8 +10,12 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.Account;
+import dev.weir.connectors.SinkFixtures;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
@@ -162,6 +166,61 @@ class KafkaSinkTest {
       session.beginTransaction(createCommit(3), Map.of()).commitTransaction();
     }
     assertThat(output.createSink().readLastCommit()).contains(createCommit(3));
+  }
+
+  /** The topic's limit splits the batch, which copies its records. */
+  @ForBothWriters
+  void writesNullsAndTombstones(String writer) throws Exception {
+    TestOutput output = createOutput(writer);
+    createTopic(output, "rows", Map.of("max.message.bytes", "2000"));
+    output.prepareStreams();
+    List<Account> rows = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    String json =
+        "{\"id\":%d,\"region\":\"north\",\"opened\":\"1970-01-01T00:00:00Z\",\"credit\":%s,\"paid\":%s}";
+    for (int id = 0; id < 900; id += 3) {
+      rows.addAll(
+          List.of(
+              Account.createUpsert(id, 0L),
+              Account.createUpsert(id + 1, null),
+              Account.createDelete(id + 2)));
+      expected.add(id + "=" + json.formatted(id, 0, "\"1970-01-01T00:00:00Z\""));
+      expected.add((id + 1) + "=" + json.formatted(id + 1, null, null));
+      expected.add((id + 2) + "=null");
+    }
+    expected.add("north={\"region\":\"north\",\"id\":5,\"weir_deleted\":true}");
+
+    try (SinkSession session = output.openSession(1)) {
+      publishAccounts(output, session, 1, Account.createStream("id"), rows);
+      publishAccounts(
+          output,
+          session,
+          2,
+          Account.createStream("region", "id"),
+          List.of(Account.createDelete(5)));
+    }
+
+    assertThat(output.readTopic("rows"))
+        .extracting(record -> record.key() + "=" + record.value())
+        .isEqualTo(expected);
+    try (SinkSession session = output.openSession(2)) {
+      assertThat(session.getLastCommit()).contains(createCommit(2));
+    }
+  }
+
+  private static void publishAccounts(
+      TestOutput output,
+      SinkSession session,
+      long checkpoint,
+      OutputSchema<Account> stream,
+      List<Account> rows)
+      throws IOException {
+    Shard shard = new Shard("rows", 0);
+    SinkTransaction transaction =
+        session.beginTransaction(createCommit(checkpoint), Map.of(shard, (long) rows.size()));
+    transaction.writeShard(
+        shard, SinkFixtures.encodeRows(output.createSink(), stream, checkpoint, rows));
+    transaction.commitTransaction();
   }
 
   @ForBothWriters

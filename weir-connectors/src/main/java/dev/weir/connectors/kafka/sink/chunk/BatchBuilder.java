@@ -94,10 +94,12 @@ public final class BatchBuilder implements AutoCloseable {
 
   void copyRecord(Record record) {
     appendRecord(
-        Utils.toNullableArray(record.key()), Utils.toArray(record.value()), record.headers());
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        record.headers());
   }
 
-  private void appendRecord(byte @Nullable [] key, byte[] value, Header[] headers) {
+  private void appendRecord(byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
     ByteArrayOutput output = beginRecord();
     writeField(key, output);
     writeField(value, output);

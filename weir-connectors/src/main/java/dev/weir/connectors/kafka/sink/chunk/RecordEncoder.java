@@ -23,9 +23,15 @@ public final class RecordEncoder<T> {
 
   private final JsonRowEncoder<T> valueEncoder;
   private final @Nullable Column<T> keyColumn;
+  private final Column.@Nullable OfBoolean<T> tombstoneFlag;
   private final byte[] headers;
 
-  RecordEncoder(@Nullable Column<T> keyColumn, JsonRowEncoder<T> valueEncoder, long checkpoint) {
+  RecordEncoder(
+      @Nullable Column<T> keyColumn,
+      JsonRowEncoder<T> valueEncoder,
+      Column.@Nullable OfBoolean<T> tombstoneFlag,
+      long checkpoint) {
+    this.tombstoneFlag = tombstoneFlag;
     this.keyColumn = keyColumn;
     this.valueEncoder = valueEncoder;
     ByteArrayOutput output = new ByteArrayOutput(32);
@@ -49,9 +55,13 @@ public final class RecordEncoder<T> {
   void appendRecord(T row, BatchBuilder builder) {
     ByteArrayOutput output = builder.beginRecord();
     writeKey(row, output);
-    int lengthOffset = output.reserveBytes(BatchBuilder.USUAL_LENGTH_SIZE);
-    valueEncoder.writeRow(row, output);
-    Varints.fillLengthPrefix(output, lengthOffset, BatchBuilder.USUAL_LENGTH_SIZE);
+    if (tombstoneFlag != null && tombstoneFlag.getter().test(row)) {
+      BatchBuilder.writeField(null, output);
+    } else {
+      int lengthOffset = output.reserveBytes(BatchBuilder.USUAL_LENGTH_SIZE);
+      valueEncoder.writeRow(row, output);
+      Varints.fillLengthPrefix(output, lengthOffset, BatchBuilder.USUAL_LENGTH_SIZE);
+    }
     writeHeaders(output);
     builder.endRecord();
   }

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.chunk;
 
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.chunk.TypedRowReader;
 import dev.weir.connectors.json.JsonRowEncoder;
 import java.util.Map;
@@ -29,12 +30,17 @@ final class StagedRowReader {
     rows = new TypedRowReader(chunk);
     JsonRowEncoder<ColumnValues> valueEncoder =
         VALUE_ENCODERS.computeIfAbsent(
-            rows.getSchema(), schema -> new JsonRowEncoder<>(schema.getFormat()));
-    Column<ColumnValues> keyColumn = rows.getSchema().getKeyColumn();
-    encoder = new RecordEncoder<>(keyColumn, valueEncoder, rows.getCheckpoint());
+            rows.getSchema(), schema -> new JsonRowEncoder<>(schema.getStream()));
+    OutputSchema<ColumnValues> stream = rows.getSchema().getStream();
+    Column<ColumnValues> keyColumn =
+        stream.keyColumns().isEmpty() ? null : stream.keyColumns().getFirst();
+    // A record's key is only the first key column, so a tombstone cannot identify a longer key.
+    Column.OfBoolean<ColumnValues> tombstoneFlag =
+        stream.keyColumns().size() == 1 ? stream.format().deleteFlag() : null;
+    encoder = new RecordEncoder<>(keyColumn, valueEncoder, tombstoneFlag, rows.getCheckpoint());
     int integerKeyIndex =
         keyColumn instanceof Column.OfLong ? ColumnValues.findIndex(keyColumn) : -1;
-    if (rows.getUncompressedByteCount() >= MIN_DIRECT_CHUNK_BYTES)
+    if (rows.getUncompressedByteCount() >= MIN_DIRECT_CHUNK_BYTES && !valueEncoder.hasFlags())
       lz4Encoder = new Lz4RecordEncoder(encoder, valueEncoder, integerKeyIndex);
   }
 

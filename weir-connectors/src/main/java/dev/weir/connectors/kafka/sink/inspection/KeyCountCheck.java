@@ -58,7 +58,8 @@ public final class KeyCountCheck {
         new BatchIterator(new ArrayDeque<>(List.of(chunk))::poll, unlimitedTopic, Compression.NONE);
     for (ByteBuffer batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
       for (Record record : BatchFormat.viewRecords(batch).records()) {
-        if (!record.hasKey() || hasRequiredKeys()) continue;
+        // Compaction removes a tombstone without a later record, so its key proves nothing.
+        if (!record.hasKey() || !record.hasValue() || hasRequiredKeys()) continue;
         CRC32C checksum = new CRC32C();
         checksum.update(record.key());
         keyChecksums.add(checksum.getValue());

@@ -224,7 +224,7 @@ public final class ProducerWriter implements TransactionalWriter {
                   partition.topic(),
                   partition.partition(),
                   Utils.toNullableArray(record.key()),
-                  Utils.toArray(record.value()),
+                  Utils.toNullableArray(record.value()),
                   Arrays.asList(record.headers())),
               unacknowledgedRecords.reserveRecord(record.sizeInBytes(), callback));
       // A failed send can block for the whole timeout, so the next one must not start.
