@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.chaos.ChaosCommand;
+import dev.weir.cli.client.BackupCommand;
 import dev.weir.cli.client.ControlCommands;
 import dev.weir.cli.client.StatusCommands;
 import dev.weir.cli.client.SubmitCommands;
@@ -34,6 +35,8 @@ final class Commands {
     commands.put("checkpoints", StatusCommands.Checkpoints.class);
     commands.put("dashboard", StatusCommands.Dashboard.class);
     commands.put("savepoint", ControlCommands.Savepoint.class);
+    commands.put("backup", BackupCommand.class);
+    commands.put("restore", SubmitCommands.Restore.class);
     commands.put("stop", ControlCommands.Stop.class);
     commands.put("cancel", ControlCommands.Cancel.class);
     commands.put("delete", ControlCommands.Delete.class);

@@ -44,6 +44,26 @@ public interface Source<T> {
   }
 
   /**
+   * Returns, for a backup, a text for each of {@code savedPositions} by which {@link
+   * #translatePositions} recognizes it in a mirror of this input. An empty text means that this
+   * position cannot be recognized, and an empty list that the source has no mirrors. May block.
+   */
+  default List<String> fingerprintPositions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return List.of();
+  }
+
+  /**
+   * Returns the position in this input that continues each of {@code savedPositions}, which may
+   * belong to the input that this one mirrors. It must throw {@link
+   * dev.weir.api.ConfigurationException} unless it has verified each result. May block.
+   */
+  default List<PartitionPosition> translatePositions(
+      List<PartitionPosition> savedPositions, List<String> fingerprints) throws IOException {
+    return savedPositions;
+  }
+
+  /**
    * Throws unless this process reaches the servers of all {@code savedPositions}. During an outage
    * the engine compares the results of several workers, to find one that is cut off. May block.
    */

@@ -44,7 +44,8 @@ public final class SubmitCommands {
     @Parameters(
         index = "0",
         paramLabel = "JOB",
-        description = "submit: meter, or a job in --jar. resume, upgrade: its name in the cluster.")
+        description =
+            "submit: meter, or a job in --jar. resume, upgrade: its name in the cluster. restore: the name of its backups.")
     String job = "";
 
     @Mixin final JobOptions options = new JobOptions();
@@ -198,6 +199,44 @@ public final class SubmitCommands {
     }
   }
 
+  /** {@code weir restore}. */
+  @Command(
+      description =
+          "Start a job from a backup in this cluster's snapshot store, with the jar, flags and settings in it. Give it a new --output, and --input if that is a mirror.")
+  public static final class Restore extends ChangeCommand {
+    @Option(
+        names = "--checkpoint",
+        paramLabel = "N",
+        description = "Restore the backup of this checkpoint. Default: the latest.")
+    private @Nullable Long checkpoint;
+
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        description = "The name in the cluster. Default: JOB.")
+    private @Nullable String name;
+
+    @Override
+    JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
+      JobSubmission backup = client.getBackupSubmission(job, checkpoint);
+      JobSubmission changed = changeSubmission(client, jar, backup);
+      return new JobSubmission(
+              Objects.requireNonNullElse(name, job),
+              changed.definition(),
+              changed.settings(),
+              /* isUpgrade= */ false,
+              backup.origin())
+          .withDroppedNames(changed.droppedNames());
+    }
+
+    @Override
+    String sendSubmission(ApiClient client, JobSubmission submission) {
+      client.submitJob(submission);
+      return "Restored backup %s:%d as"
+          .formatted(job, Objects.requireNonNull(submission.origin()).checkpoint());
+    }
+  }
+
   /** Builds a submission from that of an existing job, and the flags that change it. */
   abstract static class ChangeCommand extends SubmissionCommand {
     @Option(
@@ -208,7 +247,11 @@ public final class SubmitCommands {
 
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
-      JobSubmission previous = client.getSubmission(job);
+      return changeSubmission(client, jar, client.getSubmission(job));
+    }
+
+    JobSubmission changeSubmission(ApiClient client, Optional<JobJar> jar, JobSubmission previous)
+        throws IOException {
       JobDefinition definition = previous.definition();
       Map<String, String> newFlags = options.parseJobFlags();
       Map<String, String> keptFlags = new TreeMap<>(definition.flags());

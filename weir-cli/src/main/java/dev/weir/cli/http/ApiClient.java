@@ -11,6 +11,8 @@ import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.job.JobJar;
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of the HTTP API. Each blocks until it is complete, across failovers, and throws
@@ -114,6 +117,20 @@ public final class ApiClient implements AutoCloseable {
       // An attempt before a failover may have deleted it.
       if (!existed || exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
     }
+  }
+
+  /** A repetition after a failover continues the copy. */
+  public BackupResult createBackup(String jobName, BackupRequest request) {
+    return ApiJson.parseResponse(
+        leader.sendRequest("POST", getJobPath(jobName) + "/backups", encodeJson(request)),
+        BackupResult.class);
+  }
+
+  /** A null {@code checkpoint} selects the latest backup. */
+  public JobSubmission getBackupSubmission(String backupName, @Nullable Long checkpoint) {
+    String query = checkpoint == null ? "" : "?checkpoint=" + checkpoint;
+    return getResource(
+        "/backups/" + encodeSegment(backupName) + "/submission" + query, JobSubmission.class);
   }
 
   public long stopJob(String jobName) {

@@ -21,6 +21,8 @@ import dev.weir.cli.http.RequestAttempts.Attempt;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.backup.BackupSet;
+import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
@@ -144,6 +146,17 @@ public final class ApiRoutes {
     routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
+    routes.post(
+        job + "/backups",
+        c ->
+            respondToJson(
+                c,
+                BackupRequest.class,
+                request -> getControl().createBackup(getJobName(c), request)));
+    addReadRoute(
+        routes,
+        PREFIX + "/backups/{backup}/submission",
+        runOnOwnThread(this::sendBackupSubmission));
     routes.post(job + "/stop", respondWith(this::stopJob));
     routes.post(
         job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c), readTag(c))));
@@ -393,11 +406,15 @@ public final class ApiRoutes {
   }
 
   private CompletableFuture<Void> deleteSavepoint(Context context) {
-    String savepoint = context.pathParam("savepoint");
-    if (!savepoint.matches("\\d{1,18}")) {
+    long savepoint = parseCheckpoint(context.pathParam("savepoint"));
+    return getControl().deleteSavepoint(getJobName(context), savepoint);
+  }
+
+  private static long parseCheckpoint(String text) {
+    if (!text.matches("\\d{1,18}")) {
       throw new ConfigurationException("Invalid savepoint: expected a checkpoint number");
     }
-    return getControl().deleteSavepoint(getJobName(context), Long.parseLong(savepoint));
+    return Long.parseLong(text);
   }
 
   private CompletableFuture<Void> rescaleJob(Context context, Rescale request) {
@@ -476,13 +493,23 @@ public final class ApiRoutes {
 
   /** The size is unknown before the definition is read, so this reserves the limit. */
   private void sendSubmission(Context context) throws Exception {
+    sendSubmission(context, () -> getControl().getSubmission(getJobName(context)).join());
+  }
+
+  private void sendBackupSubmission(Context context) throws Exception {
+    String checkpoint = context.queryParam("checkpoint");
+    BackupSet backups = new BackupSet(objects, context.pathParam("backup"));
+    sendSubmission(
+        context,
+        () -> backups.createSubmission(checkpoint == null ? null : parseCheckpoint(checkpoint)));
+  }
+
+  private void sendSubmission(Context context, Callable<JobSubmission> reader) throws Exception {
     runTransfer(
         context,
         (long) getMaxJsonBytes() * HEAP_BYTES_PER_JSON_BYTE,
         _ -> {
-          byte[] json =
-              ApiJson.formatJson(getControl().getSubmission(getJobName(context)).join())
-                  .getBytes(UTF_8);
+          byte[] json = ApiJson.formatJson(reader.call()).getBytes(UTF_8);
           HttpBodies.writeBody(context, JSON_CONTENT_TYPE, json, this::isMemoryContended);
         });
   }

@@ -112,6 +112,13 @@ public record CheckpointManifest(
         jobId, checkpoint, checkpointId, shape, sources, resolved, output, replacedSources);
   }
 
+  /** Returns this checkpoint with other positions and state, and without its output. */
+  public CheckpointManifest withState(
+      List<SourceSnapshot> newSources, List<OperatorSnapshot> newOperators) {
+    return new CheckpointManifest(
+        jobId, checkpoint, checkpointId, shape, newSources, newOperators, List.of());
+  }
+
   public Stream<PartitionPosition> streamPositions() {
     return sources.stream().flatMap(source -> source.listPositions().stream());
   }

@@ -65,6 +65,11 @@ public record PartitionState(
             position, clock, watermark, run, minLimit, firstValues, firstOffset, idleness);
   }
 
+  public PartitionState withPosition(PartitionPosition newPosition) {
+    return new PartitionState(
+        newPosition, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness);
+  }
+
   /** Returns this state with a position from which reading continues. */
   public PartitionState clearFinished() {
     PartitionPosition unfinished =

@@ -3,11 +3,12 @@ package dev.weir.runtime.collection;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
-import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
+import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
+import dev.weir.state.store.ReadAhead;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -160,10 +161,19 @@ public final class GarbageFinder {
 
   public static Set<String> readReferences(ObjectStore objects, String manifestName)
       throws IOException {
+    return readReferences(objects, manifestName, /* readAheadExecutor= */ _ -> {});
+  }
+
+  public static Set<String> readReferences(
+      ObjectStore objects, String manifestName, Executor readAheadExecutor) throws IOException {
     Set<String> names = new HashSet<>(List.of(manifestName));
     CheckpointManifest manifest = CheckpointManifest.FORMAT.readDocument(objects, manifestName);
-    for (StateHandle handle : manifest.streamHandles().toList())
-      names.addAll(Snapshots.listReferencedObjects(objects, handle));
+    List<StateHandle> handles =
+        manifest.streamHandles().filter(handle -> handle.rootObject() != null).toList();
+    ReadAhead<SnapshotRoot> roots = ObjectAudit.readRoots(objects, handles, readAheadExecutor);
+    for (StateHandle handle : handles)
+      names.addAll(
+          roots.takeResult().listReferencedObjects(Objects.requireNonNull(handle.rootObject())));
     return names;
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,12 +36,30 @@ public record JarStore(ObjectStore objects) {
 
   public void storeJar(String name, byte[] content, long epochMillis, Supplier<String> uniqueIds)
       throws IOException {
-    ContentObjects.storeContent(
-        objects,
+    storeCopy(
         name,
         content,
-        () -> "at-" + epochMillis + "-" + uniqueIds.get(),
+        epochMillis,
+        uniqueIds,
         copy -> epochMillis - parseUploadMillis(copy) < RETENTION.toMillis() / 2);
+  }
+
+  /** Stores a jar that a definition in this store already names, unless it has an intact copy. */
+  public void storeReferencedJar(
+      String name, byte[] content, long epochMillis, Supplier<String> uniqueIds)
+      throws IOException {
+    storeCopy(name, content, epochMillis, uniqueIds, _ -> true);
+  }
+
+  private void storeCopy(
+      String name,
+      byte[] content,
+      long epochMillis,
+      Supplier<String> uniqueIds,
+      Predicate<String> isReusable)
+      throws IOException {
+    ContentObjects.storeContent(
+        objects, name, content, () -> "at-" + epochMillis + "-" + uniqueIds.get(), isReusable);
   }
 
   /**

@@ -54,6 +54,11 @@ public final class ObjectAudit {
     this.expectedNames.addAll(expectedNames);
   }
 
+  /** Returns the job's own objects. */
+  public Collection<ObjectInfo> listObjects() throws IOException {
+    return listPrefix(ObjectNames.DATA_PREFIX).values();
+  }
+
   /** Returns the names of the job's own objects. */
   public Collection<String> listNames() throws IOException {
     return listPrefix(ObjectNames.DATA_PREFIX).keySet();
@@ -85,7 +90,7 @@ public final class ObjectAudit {
   }
 
   /** Each of {@code handles} must have a root. */
-  static ReadAhead<SnapshotRoot> readRoots(
+  public static ReadAhead<SnapshotRoot> readRoots(
       ObjectStore objects, List<StateHandle> handles, Executor readAheadExecutor) {
     return new ReadAhead<>(
         handles.stream()

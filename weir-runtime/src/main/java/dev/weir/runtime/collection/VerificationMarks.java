@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Stores a job's latest {@link VerificationMark}. Its loss costs only a read of all tables. The
@@ -58,8 +59,8 @@ public record VerificationMarks(ObjectStore objects, Scheduler scheduler) {
 
   /**
    * Marks the first restore point of a job, if its state is known to be intact. The shared tables
-   * of a savepoint were verified with it. Those of an import were checked by the store at their
-   * upload, so their copies count unless an object is newer than the import's manifest.
+   * of a savepoint were verified with it. Those of an import or a backup were checked by the store
+   * at their upload, so their copies count unless an object is newer than its manifest.
    *
    * @param originObjects the listing of the origin's objects that preceded the copies
    */
@@ -78,7 +79,8 @@ public record VerificationMarks(ObjectStore objects, Scheduler scheduler) {
             .findFirst();
     if (originMillis.filter(millis -> millis != ObjectInfo.UNKNOWN_TIME).isEmpty()) return;
     boolean isUnmodifiedImport =
-        origin.jobId().startsWith(SavepointOrigin.IMPORT_ID_PREFIX)
+        Stream.of(SavepointOrigin.IMPORT_ID_PREFIX, SavepointOrigin.BACKUP_ID_PREFIX)
+                .anyMatch(origin.jobId()::startsWith)
             && originObjects.stream()
                 .filter(object -> object.modifiedMillis() > originMillis.get())
                 .map(object -> ObjectNames.extractDataName(object.name()))

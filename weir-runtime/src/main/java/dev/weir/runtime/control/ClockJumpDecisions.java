@@ -60,6 +60,11 @@ public final class ClockJumpDecisions {
             .formatted(key));
   }
 
+  /** Returns whether {@code key} names a record by its offset. */
+  static boolean isRecordKey(String key) {
+    return RECORD_PATTERN.matcher(key).matches();
+  }
+
   /** Returns a text that is equal for all spellings of {@code key}. */
   public static String normalizeKey(String key) {
     Matcher matcher = RECORD_PATTERN.matcher(key);

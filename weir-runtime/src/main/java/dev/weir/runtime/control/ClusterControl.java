@@ -46,6 +46,9 @@ public interface ClusterControl {
 
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
 
+  /** Completes when another store has all that a new cluster needs to continue the job. */
+  CompletableFuture<BackupResult> createBackup(String jobName, BackupRequest request);
+
   /** Takes a savepoint, publishes it, stops the job and returns the savepoint's number. */
   CompletableFuture<Long> stopJob(String jobName, RequestTag tag);
 

@@ -71,6 +71,14 @@ public record JobSettings(
         .withMemoryDeclared();
   }
 
+  /** Returns these settings without the clock jump decisions that name an offset. */
+  public JobSettings withoutRecordDecisions() {
+    Map<String, Boolean> decisions = new TreeMap<>(clockJumpDecisions);
+    decisions.keySet().removeIf(ClockJumpDecisions::isRecordKey);
+    return new JobSettings(
+        parallelism, checkpointIntervalMillis, minWorkerCount, decisions, jobMemoryBytes);
+  }
+
   /** Returns these settings, with the default job memory if they declare none. */
   public JobSettings withMemoryDeclared() {
     return jobMemoryBytes > 0

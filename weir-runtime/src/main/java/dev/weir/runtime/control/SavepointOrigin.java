@@ -19,10 +19,20 @@ public record SavepointOrigin(
   /** Starts the job id of an import. No job's name or id starts with an underscore. */
   public static final String IMPORT_ID_PREFIX = "_import-";
 
+  public static final String BACKUP_ID_PREFIX = "_backup-";
+
   /** The details of a position in an import from rows, which no source can continue. */
   public static final String IMPORT_POSITION = "import/1";
 
   private static final Pattern IMPORT_NAME_PATTERN = Pattern.compile("[\\w-]{1,63}");
+
+  /** Returns the job id under which a store has the backups named {@code backupName}. */
+  public static String createBackupId(String backupName) {
+    if (!JobSubmission.isValidName(backupName))
+      throw new ConfigurationException(
+          "Invalid backup name: expected 1 to 63 letters, digits, '.', '-' or '_', starting with a letter or digit");
+    return BACKUP_ID_PREFIX + backupName;
+  }
 
   /** An import is the only checkpoint of a job that has no record and no output. */
   public static SavepointOrigin forImport(String importName, boolean isInputReplaced) {

@@ -3,6 +3,8 @@ package dev.weir.runtime.coordinator;
 import dev.weir.api.ConfigurationException;
 import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
@@ -292,6 +294,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   @Override
   public CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
     return runCommand(commands -> commands.deleteSavepoint(jobName, checkpoint));
+  }
+
+  @Override
+  public CompletableFuture<BackupResult> createBackup(String jobName, BackupRequest request) {
+    return runOnLeader(
+        current -> current.getJobs().getJob(jobName).getBackups().createBackup(request));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.runtime.coordinator;
 
+import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
@@ -82,7 +83,10 @@ final class StartPoints {
     context
         .loop()
         .runBlocking(
-            () -> StoredCheckpoints.findOrigin(objects, requested, epochMillis),
+            () ->
+                requested.jobName().startsWith(SavepointOrigin.BACKUP_ID_PREFIX)
+                    ? BackupSet.forId(objects, requested.jobName()).findStartPoint(requested)
+                    : StoredCheckpoints.findOrigin(objects, requested, epochMillis),
             stored::complete,
             stored::completeExceptionally);
     return stored.thenApply(this::checkOutputEnded);

@@ -4,6 +4,8 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.backup.BackupTarget;
+import dev.weir.runtime.backup.TableCopy;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -188,6 +190,17 @@ public sealed interface Command {
   }
 
   record CheckTables(String requestId, String jobId, TableCheck check) implements StoreCommand {}
+
+  /** Copies a job's jar to {@code target}, and takes the fingerprints of its positions. */
+  record PrepareBackup(
+      String requestId,
+      String jobId,
+      String definitionObject,
+      List<SourceSnapshot> sources,
+      BackupTarget target)
+      implements StoreCommand {}
+
+  record CopyTables(String requestId, TableCopy copy) implements StoreCommand {}
 
   /** A command that only the attempt with exactly this epoch obeys. */
   sealed interface AttemptCommand extends Command {

@@ -1,6 +1,7 @@
 package dev.weir.runtime.protocol;
 
 import dev.weir.api.source.RereadHistory;
+import dev.weir.runtime.backup.TableCopy;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -99,6 +100,11 @@ public sealed interface Report {
   }
 
   record TablesChecked(String requestId, TableCheck.Result result) implements StoreReport {}
+
+  record BackupPrepared(String requestId, Map<String, List<String>> fingerprintsBySource)
+      implements StoreReport {}
+
+  record TablesCopied(String requestId, TableCopy.Result result) implements StoreReport {}
 
   record StoreRequestFailed(String requestId, String message, boolean isOutage)
       implements StoreReport {}

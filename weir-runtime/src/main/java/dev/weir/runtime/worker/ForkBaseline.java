@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.migration.ClockMigration;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
@@ -87,7 +88,10 @@ final class ForkBaseline {
         selectElements(restorePoint.sources(), parent.sources(), SourceSnapshot::name))
       sourcesByName.put(source.name(), source);
     for (SourceSnapshot source : parent.sources()) {
-      if (!origin.isInputReplaced() && !source.isTable()) sourcesByName.put(source.name(), source);
+      // The restore point has a backup's positions in the mirror of its input.
+      boolean isBackup = origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX);
+      if (!origin.isInputReplaced() && !isBackup && !source.isTable())
+        sourcesByName.put(source.name(), source);
     }
     return List.copyOf(sourcesByName.values());
   }

@@ -20,6 +20,7 @@ import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.migration.ClockMigration;
 import dev.weir.runtime.migration.ShapeMigration;
 import dev.weir.runtime.platform.Platform;
@@ -110,9 +111,7 @@ final class JobPreparer {
         origin == null ? List.of() : OriginSelection.selectManifests(catalog, savedObjects, origin);
     savedRef = origin == null ? command.job().checkpoints().saved() : originRefs.getFirst();
     restorePoint =
-        savedRef == null || isTrial()
-            ? command.trialManifest()
-            : CheckpointManifest.FORMAT.readDocument(savedObjects, savedRef.manifestObject());
+        savedRef == null || isTrial() ? command.trialManifest() : readRestorePoint(savedRef);
     saved = readLastCheckpoint();
     List<CheckpointManifest> startManifests = new ArrayList<>();
     if (restorePoint != null) startManifests.add(restorePoint);
@@ -134,6 +133,17 @@ final class JobPreparer {
                 && loadedJob.plan().describeNodes().equals(restorePoint.shape().graph())
             ? loadedJob.withPlan(loadedJob.plan().orderSources(restorePoint.sources()))
             : loadedJob;
+  }
+
+  private CheckpointManifest readRestorePoint(CheckpointRef ref) throws IOException {
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(savedObjects, ref.manifestObject());
+    StartPoint origin = command.origin();
+    return origin != null
+            && origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX)
+            && !origin.isInputReplaced()
+        ? new BackupInputs(platform, catalog).translatePositions(command, origin.jobId(), manifest)
+        : manifest;
   }
 
   private @Nullable CheckpointManifest readLastCheckpoint() throws IOException {

@@ -23,7 +23,10 @@ record StoreCommands(WorkerContext context) {
                     .accept(
                         new Report.StoreRequestFailed(
                             command.requestId(),
-                            "Cannot use the snapshot store: " + thrown.getMessage(),
+                            (command instanceof Command.CheckTables
+                                    ? "Cannot use the snapshot store: "
+                                    : "Cannot take the backup: ")
+                                + thrown.getMessage(),
                             OutageException.isOutage(thrown))));
   }
 
@@ -37,6 +40,15 @@ record StoreCommands(WorkerContext context) {
               check.runCheck(
                   objects.withPrefix(JobRecord.getPrefix(jobId)),
                   scheduler.getReadAheadExecutor()));
+      case Command.CopyTables(var requestId, var copy) ->
+          new Report.TablesCopied(requestId, copy.copyTables(objects, scheduler));
+      case Command.PrepareBackup prepare -> {
+        try (JobCatalog.Lease lease = new JobCatalog.Lease()) {
+          JobCatalog catalog = context.catalog().withRetries(scheduler).withLease(lease);
+          yield new BackupInputs(context.platform().withObjects(objects), catalog)
+              .prepareBackup(prepare);
+        }
+      }
     };
   }
 }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Gives the snapshots of one job to another. The roots are written anew. Their tables are shared,
@@ -128,15 +129,20 @@ public record SnapshotCopier(
 
   private static SnapshotPart createPart(
       StateHandle handle, SnapshotRoot root, Map<String, String> targetNames) {
-    List<Run> runs = new ArrayList<>();
-    for (Run run : root.runs()) {
-      runs.add(
-          run.mapLocations(
-              location ->
-                  new TableLocation(
-                      Objects.requireNonNull(targetNames.get(location.objectName())),
-                      location.offset())));
-    }
+    return relocateRoot(
+        handle,
+        root,
+        location ->
+            new TableLocation(
+                Objects.requireNonNull(targetNames.get(location.objectName())), location.offset()));
+  }
+
+  /**
+   * Encodes {@code root}, without nested roots, for tables at the locations from {@code mapper}.
+   */
+  public static SnapshotPart relocateRoot(
+      StateHandle handle, SnapshotRoot root, UnaryOperator<TableLocation> mapper) {
+    List<Run> runs = root.runs().stream().map(run -> run.mapLocations(mapper)).toList();
     byte[] bytes =
         new SnapshotRoot(
                 root.states(), runs, List.of(), List.of(), root.rowCount(), root.rowBytes())

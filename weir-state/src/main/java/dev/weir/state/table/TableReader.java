@@ -186,7 +186,7 @@ public final class TableReader {
     if (table.byteCount > MAX_VERIFIED_RANGE_BYTES) {
       verifyInRanges(table);
     } else {
-      var _ = readVerifiedRange(table, 0, table.byteCount, bytes -> verifyTable(table, bytes));
+      var _ = readRemoteTable(table);
     }
   }
 
@@ -232,7 +232,13 @@ public final class TableReader {
     }
   }
 
-  private static byte[] verifyTable(Table table, byte[] bytes) throws CorruptObjectException {
+  /** Returns all of {@code table} from the snapshot store, with every checksum checked. */
+  public byte[] readRemoteTable(Table table) throws IOException {
+    return readVerifiedRange(table, 0, table.byteCount, bytes -> verifyTable(table, bytes));
+  }
+
+  /** Returns {@code bytes} if they are all of {@code table}, with every checksum intact. */
+  public static byte[] verifyTable(Table table, byte[] bytes) throws CorruptObjectException {
     TableIndex index =
         new TableIndex(table, Arrays.copyOfRange(bytes, table.indexOffset, table.byteCount));
     index.verifyBlocks(table.name, 0, index.getBlockCount(), bytes, 0);

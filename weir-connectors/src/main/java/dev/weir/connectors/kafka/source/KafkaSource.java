@@ -140,6 +140,36 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public List<String> fingerprintPositions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    List<KafkaPosition> positions = decodePositions(savedPositions);
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      MirrorPositions log =
+          new MirrorPositions(inspector, inspector.describeConfirmedTopic(positions));
+      List<String> fingerprints = new ArrayList<>();
+      for (KafkaPosition position : positions) fingerprints.add(log.computeFingerprint(position));
+      return fingerprints;
+    }
+  }
+
+  @Override
+  public List<PartitionPosition> translatePositions(
+      List<PartitionPosition> savedPositions, List<String> fingerprints) throws IOException {
+    List<KafkaPosition> positions = decodePositions(savedPositions);
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      TopicMetadata metadata = inspector.describeConfirmedTopic(List.of());
+      if (metadata.identity().equals(positions.getFirst().topic())) return savedPositions;
+      MirrorPositions mirror = new MirrorPositions(inspector, metadata);
+      List<PartitionPosition> translated = new ArrayList<>();
+      for (KafkaPosition position : positions)
+        translated.add(mirror.translatePosition(position, fingerprints.get(position.partition())));
+      return translated;
+    }
+  }
+
+  @Override
   public Optional<OffsetListener> findOffsetListener() {
     return groupCommitter;
   }

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import java.io.IOException;
+import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.Record;
@@ -18,6 +19,16 @@ record TimestampSearch(TopicInspector inspector, TopicMetadata metadata) {
   /** Returns the offset of that record from {@code firstOffset} on, or else {@code endOffset}. */
   long findOffset(int partition, long timeMillis, long firstOffset, long endOffset)
       throws IOException {
+    return findRecord(
+        partition, firstOffset, endOffset, record -> record.timestamp() >= timeMillis);
+  }
+
+  /**
+   * Passes the committed records from {@code firstOffset} on to {@code isMatch}, and returns the
+   * offset of its first match, or else {@code endOffset}.
+   */
+  long findRecord(int partition, long firstOffset, long endOffset, Predicate<Record> isMatch)
+      throws IOException {
     long offset = firstOffset;
     while (offset < endOffset) {
       long fetchOffset = offset;
@@ -31,9 +42,9 @@ record TimestampSearch(TopicInspector inspector, TopicMetadata metadata) {
       try {
         for (RecordBatch batch : FetchResponse.recordsOrFail(result).batches()) {
           batch.ensureValid();
-          if (transactions.isVisible(batch) && batch.maxTimestamp() >= timeMillis) {
-            long foundOffset = findInBatch(batch, offset, timeMillis);
-            if (foundOffset >= 0) return Math.min(foundOffset, endOffset);
+          if (transactions.isVisible(batch)) {
+            long foundOffset = findInBatch(batch, offset, endOffset, isMatch);
+            if (foundOffset >= 0) return foundOffset;
           }
           offset = batch.nextOffset();
         }
@@ -51,16 +62,18 @@ record TimestampSearch(TopicInspector inspector, TopicMetadata metadata) {
     return endOffset;
   }
 
-  /** Returns -1 if the batch has no such record. */
-  private long findInBatch(RecordBatch batch, long minOffset, long timeMillis) throws IOException {
+  /** Returns -1 if the batch has no match, and {@code endOffset} if it reaches that first. */
+  private long findInBatch(
+      RecordBatch batch, long minOffset, long endOffset, Predicate<Record> isMatch)
+      throws IOException {
     InputMemory.PROCESS.codecs.loadCodec(
         metadata.identity().topicName(), batch.compressionType().id);
     try (var records =
         batch.streamingIterator(BufferSupplier.NO_CACHING, InputMemory.PROCESS.maxBatchBytes)) {
       while (records.hasNext()) {
         Record record = records.next();
-        if (record.offset() >= minOffset && record.timestamp() >= timeMillis)
-          return record.offset();
+        if (record.offset() >= endOffset) return endOffset;
+        if (record.offset() >= minOffset && isMatch.test(record)) return record.offset();
       }
     }
     return -1;

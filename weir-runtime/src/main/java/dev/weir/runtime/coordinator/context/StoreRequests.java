@@ -29,12 +29,27 @@ public final class StoreRequests {
   /** Bounds the heap and the bandwidth that all jobs' requests take on a worker. */
   private static final int MAX_REQUESTS_PER_WORKER = 4;
 
-  private static final int WORKERS_PER_BACKGROUND_REQUEST = 8;
   private static final int MAX_FAILURE_COUNT = 2;
-  private static final int FIRST_HEDGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(2));
 
   /** Covers the restart of a worker. */
   private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
+
+  /** How many requests of a group run at once, and after which time one is repeated elsewhere. */
+  public enum Priority {
+    /** An operator or a paused job waits. */
+    FOREGROUND(MAX_REQUESTS_PER_WORKER, Duration.ofSeconds(2)),
+    /** Long requests that write, so a repetition leaves garbage. */
+    BULK(1, Duration.ofMinutes(2)),
+    BACKGROUND(1.0 / 8, Duration.ofSeconds(10));
+
+    private final double requestsPerWorker;
+    private final int firstHedgeTicks;
+
+    Priority(double requestsPerWorker, Duration firstHedgeDelay) {
+      this.requestsPerWorker = requestsPerWorker;
+      firstHedgeTicks = Timeouts.countTicks(firstHedgeDelay);
+    }
+  }
 
   private static final class Request {
     final Group group;
@@ -57,17 +72,16 @@ public final class StoreRequests {
   /** The requests of one operation. The first failure fails all of them. */
   public final class Group {
     private final Deque<Request> queue = new ArrayDeque<>();
-    private boolean isBackground;
+    private Priority priority;
     private int runningCount;
     private Optional<RequestException> failure = Optional.empty();
 
-    private Group(boolean isBackground) {
-      this.isBackground = isBackground;
+    private Group(Priority priority) {
+      this.priority = priority;
     }
 
-    /** Lifts the limit on the running requests of a background group. */
     public void moveToForeground() {
-      isBackground = false;
+      priority = Priority.FOREGROUND;
     }
 
     /** {@code commandFactory} gets the request's id. The future fails with a refusal. */
@@ -105,8 +119,8 @@ public final class StoreRequests {
     this.term = term;
   }
 
-  public Group createGroup(boolean isBackground) {
-    return new Group(isBackground);
+  public Group createGroup(Priority priority) {
+    return new Group(priority);
   }
 
   public void handleReport(WorkerSession worker, Report.StoreReport report) {
@@ -168,11 +182,12 @@ public final class StoreRequests {
   private void sendQueuedRequests() {
     if (waitingGroups.isEmpty()) return;
     List<WorkerSession> candidates = workers.listResponsive();
-    int backgroundLimit = Math.ceilDiv(candidates.size(), WORKERS_PER_BACKGROUND_REQUEST);
     while (true) {
       Optional<Group> next =
           waitingGroups.stream()
-              .filter(group -> !group.isBackground || group.runningCount < backgroundLimit)
+              .filter(
+                  group ->
+                      group.runningCount < group.priority.requestsPerWorker * candidates.size())
               .min(Comparator.comparingInt(group -> group.runningCount));
       if (next.isEmpty()) return;
       Group group = next.get();
@@ -202,7 +217,9 @@ public final class StoreRequests {
 
   private void sendToWorker(Request request, WorkerSession worker) {
     request.hedgeTick =
-        tickCount + ((long) FIRST_HEDGE_TICKS << Math.min(2 * request.runningWorkers.size(), 20));
+        tickCount
+            + ((long) request.group.priority.firstHedgeTicks
+                << Math.min(2 * request.runningWorkers.size(), 20));
     request.runningWorkers.add(worker);
     request.group.runningCount++;
     runningCounts.merge(worker, 1, Integer::sum);

@@ -90,6 +90,7 @@ public final class JobController implements AttemptListener {
   private final JobPurger purger;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
+  private final JobBackups backups;
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
@@ -133,6 +134,7 @@ public final class JobController implements AttemptListener {
     placements = new PlacementPolicy(this, taskCounter, reservations);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
+    backups = new JobBackups(this);
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor, placements);
@@ -177,6 +179,10 @@ public final class JobController implements AttemptListener {
 
   SavepointVerifier getVerifier() {
     return verifier;
+  }
+
+  public JobBackups getBackups() {
+    return backups;
   }
 
   public JobContext getContext() {

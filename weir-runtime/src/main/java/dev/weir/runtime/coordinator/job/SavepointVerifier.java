@@ -91,7 +91,7 @@ final class SavepointVerifier {
   }
 
   private CompletableFuture<Result> runPeriodicPass(VerificationMark mark) {
-    StoreRequests.Group requests = createRequests(/* isBackground= */ true);
+    StoreRequests.Group requests = createRequests(StoreRequests.Priority.BACKGROUND);
     periodicRequests = requests;
     int rereadIndex = (int) (mark.rereadCount() % TableSelection.REREAD_PART_COUNT);
     CheckpointRef checkpoint = job.getRecord().checkpoints().getSavepointCandidate();
@@ -213,11 +213,11 @@ final class SavepointVerifier {
   private VerificationPass createPass(
       CheckpointManifest manifest, String name, VerificationMark mark) {
     return new VerificationPass(
-        job, createRequests(/* isBackground= */ false), manifest, name, mark);
+        job, createRequests(StoreRequests.Priority.FOREGROUND), manifest, name, mark);
   }
 
-  private StoreRequests.Group createRequests(boolean isBackground) {
-    return job.leader().storeRequests().createGroup(isBackground);
+  private StoreRequests.Group createRequests(StoreRequests.Priority priority) {
+    return job.leader().storeRequests().createGroup(priority);
   }
 
   /** Runs the steps that use {@link #storedMark} one at a time. */

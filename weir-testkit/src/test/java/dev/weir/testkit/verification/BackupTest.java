@@ -1,0 +1,248 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
+import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.runtime.backup.BackupSet;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.GarbageFinder;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.BackupResult;
+import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.storage.DirectoryObjectStore;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.SimulatedSink;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup is complete or absent, and needs nothing of the store that it came from. */
+final class BackupTest {
+  private static final String NAME = "nightly";
+  private static final String PREFIX = JobRecord.getPrefix(SavepointOrigin.createBackupId(NAME));
+
+  private interface Script {
+    void runScript() throws IOException;
+  }
+
+  @TempDir Path directory;
+  private ObjectStore target;
+  private CountingCluster run;
+
+  @BeforeEach
+  void openTarget() throws IOException {
+    target = new DirectoryObjectStore(directory);
+  }
+
+  @Test
+  void anotherClusterContinuesAForkFromItsBackupAlone() throws IOException {
+    runScript(
+        () -> {
+          run.addSink("fork");
+          SavepointOrigin origin = new SavepointOrigin(JOB_NAME, run.stopJob(), false, false);
+          run.submitJob("fork", Map.of("output", "fork"), origin);
+          run.sleepFor(Duration.ofSeconds(10));
+          JobRecord fork = run.readRecord("fork");
+          assertThat(
+                  GarbageFinder.readReferences(
+                      run.cluster.getStoredObjects().withPrefix(JobRecord.getPrefix(fork.id())),
+                      fork.checkpoints().saved().manifestObject()))
+              .anyMatch(name -> name.startsWith("/"));
+          createBackup("fork", null, 3);
+        });
+
+    runScript(
+        () -> {
+          run.cancelJob();
+          for (ObjectInfo object : target.listObjects(""))
+            run.cluster
+                .getStoredObjects()
+                .putObject(object.name(), target.getObject(object.name()));
+          SimulatedSink sink = run.addSink("restored");
+          run.submitJob(
+              "restored",
+              Map.of("output", "restored"),
+              new BackupSet(target, NAME).createSubmission(null).origin());
+          run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMillis(1));
+          run.sleepFor(Duration.ofSeconds(30));
+
+          assertThat(CountingCluster.readRows(sink, "counts"))
+              .containsExactlyInAnyOrderElementsOf(
+                  LongStream.range(KEY_COUNT, 2 * KEY_COUNT)
+                      .mapToObj(number -> List.<Object>of(number, 2L))
+                      .toList());
+        });
+  }
+
+  @Test
+  void copiesOnlyNewTablesAndKeepsTheLatestBackups() {
+    runScript(
+        () -> {
+          BackupResult first = createBackup(JOB_NAME, null, 2);
+          assertThat(first.copiedByteCount()).isPositive();
+          run.sleepFor(Duration.ofSeconds(3));
+          assertThat(createBackup(JOB_NAME, null, 2).copiedByteCount()).isZero();
+
+          List<Long> checkpoints = new ArrayList<>();
+          for (long round = 1; round <= 5; round++) {
+            run.addNumbers(round * KEY_COUNT, (round + 1) * KEY_COUNT, Duration.ofSeconds(5));
+            waitForRowCount((round + 1) * KEY_COUNT);
+            checkpoints.add(createBackup(JOB_NAME, null, 2).checkpoint());
+          }
+
+          Set<String> expectedNames = new HashSet<>(verifyBackup(checkpoints.get(3)));
+          expectedNames.addAll(verifyBackup(checkpoints.get(4)));
+          assertThat(listNames("data/")).containsExactlyInAnyOrderElementsOf(expectedNames);
+          assertThat(listNames("backups/")).hasSize(2);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"worker0", "coordinator0"})
+  void continuesAfterACrashInItsMiddle(String nodeName) {
+    runScript(
+        () -> {
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMillis(300));
+          CompletableFuture<BackupResult> interrupted =
+              run.sendRequest(
+                      control ->
+                          CompletableFuture.completedFuture(
+                              List.of(control.createBackup(JOB_NAME, createRequest(null, 3)))))
+                  .getFirst();
+          while (listNames("data/").isEmpty()) run.sleepFor(Duration.ofMillis(100));
+          run.cluster.crashNode(nodeName, Duration.ofSeconds(1).toNanos());
+          assertThatThrownBy(() -> verifyBackup(null)).hasMessageContaining("no complete backup");
+          run.sleepFor(Duration.ofMinutes(1));
+
+          if (nodeName.equals("worker0")) {
+            assertThat(interrupted).isCompleted();
+          } else {
+            BackupResult repeated = createBackup(JOB_NAME, null, 3);
+            assertThat(repeated.copiedByteCount()).isLessThan(repeated.stateByteCount());
+          }
+          verifyBackup(null);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesACopyThatIsLost(boolean isOverwritten) {
+    runScript(
+        () -> {
+          long savepoint = run.stopJob();
+          createBackup(JOB_NAME, savepoint, 3);
+          Path copy =
+              directory
+                  .resolve(PREFIX)
+                  .resolve(
+                      listNames("data/").stream()
+                          .filter(name -> name.contains("-table-"))
+                          .findFirst()
+                          .orElseThrow());
+          if (isOverwritten) Files.write(copy, new byte[(int) Files.size(copy)]);
+          else Files.delete(copy);
+
+          assertThat(createBackup(JOB_NAME, savepoint, 3).copiedByteCount()).isPositive();
+          verifyBackup(savepoint);
+        });
+  }
+
+  @Test
+  void refusesDamagedStateAnEarlierCheckpointAndAnotherJob() {
+    runScript(
+        () -> {
+          long savepoint = run.createSavepoint();
+          run.sleepFor(Duration.ofSeconds(3));
+          long latest = createBackup(JOB_NAME, null, 3).checkpoint();
+          assertThatThrownBy(() -> createBackup(JOB_NAME, savepoint, 3))
+              .hasMessageContaining("is later than");
+          run.addSink("other");
+          run.submitJob("other", Map.of("output", "other"), null);
+          run.sleepFor(Duration.ofSeconds(3));
+          assertThatThrownBy(() -> createBackup("other", null, 3))
+              .hasMessageContaining("those of another job");
+
+          run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMillis(1));
+          waitForRowCount(2 * KEY_COUNT);
+          run.stopJob();
+          String jobPrefix = JobRecord.getPrefix(run.readRecord().id());
+          for (ObjectInfo object :
+              run.cluster.getStoredObjects().listObjects(jobPrefix + "data/")) {
+            if (!object.name().contains("manifest"))
+              run.cluster.getStoredObjects().invertRange(object.name(), 0, 1);
+          }
+          assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3))
+              .hasMessageContaining("is damaged");
+          assertThat(new BackupSet(target, NAME).readManifest(null).checkpoint().checkpoint())
+              .isEqualTo(latest);
+          verifyBackup(latest);
+        });
+  }
+
+  /** With this memory budget, the state has several tables. */
+  private void runScript(Script script) {
+    try (CountingCluster opened =
+        new CountingCluster(new ClusterSettings(1, 1, 1, 256 << 10, 0, 256 << 10))) {
+      run = opened;
+      run.runScript(
+          () -> {
+            run.sleepFor(Duration.ofSeconds(5));
+            try {
+              script.runScript();
+            } catch (IOException exception) {
+              throw new UncheckedIOException(exception);
+            }
+          });
+    }
+  }
+
+  private void waitForRowCount(long rowCount) {
+    run.waitForStatus(_ -> CountingCluster.readRows(run.getSink(), "counts").size() == rowCount);
+  }
+
+  private BackupResult createBackup(String jobName, Long savepoint, int keptCount) {
+    return run.sendRequest(
+        control -> control.createBackup(jobName, createRequest(savepoint, keptCount)));
+  }
+
+  private BackupRequest createRequest(Long savepoint, int keptCount) {
+    return new BackupRequest(directory.toString(), NAME, savepoint, keptCount);
+  }
+
+  /** Reads all of a backup, and returns the names of its objects below {@code data/}. */
+  private Set<String> verifyBackup(Long checkpoint) throws IOException {
+    ObjectStore objects = target.withPrefix(PREFIX);
+    String manifestObject =
+        new BackupSet(target, NAME).readManifest(checkpoint).checkpoint().manifestObject();
+    for (StateHandle handle :
+        CheckpointManifest.FORMAT.readDocument(objects, manifestObject).streamHandles().toList())
+      assertThat(Snapshots.verifySnapshot(objects, handle))
+          .anyMatch(state -> state.entryCount() == KEY_COUNT);
+    return GarbageFinder.readReferences(objects, manifestObject);
+  }
+
+  private List<String> listNames(String prefix) throws IOException {
+    return target.withPrefix(PREFIX).listObjects(prefix).stream().map(ObjectInfo::name).toList();
+  }
+}
