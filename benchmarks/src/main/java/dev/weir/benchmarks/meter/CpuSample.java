@@ -49,6 +49,16 @@ record CpuSample(
     return new CpuSample(userSeconds, kernelSeconds, secondsByThreadName);
   }
 
+  /**
+   * Returns the CPU time of those {@code processes} that are alive, without their threads' names.
+   */
+  static double readSeconds(List<ProcessHandle> processes) {
+    return processes.stream()
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToDouble(duration -> duration.toNanos() / 1e9)
+        .sum();
+  }
+
   double getSeconds() {
     return userSeconds + kernelSeconds;
   }

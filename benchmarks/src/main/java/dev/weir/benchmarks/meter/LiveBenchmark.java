@@ -149,7 +149,19 @@ final class LiveBenchmark extends PacedScenario {
       Report report)
       throws Exception {
     KafkaLocation billing = resolveTopic(output, output.topic() + ".billing");
-    FutureTask<Long> load = startLoad(input);
+    Schedule schedule = new Schedule(Instant.parse(Schedule.DEFAULT_START), ROUND_STEP);
+    long firstRound =
+        closesWindow ? findFirstRound(schedule, warmup.plus(duration.dividedBy(2))) : 0;
+    Workload workload =
+        new Workload(
+            new Fleet(meterCount, partitionCount, seed, skew),
+            schedule,
+            dirtyFraction,
+            0,
+            Duration.ZERO);
+    FutureTask<Long> load = startLoad(workload, firstRound, warmup.plus(duration), input);
+    long startNanos = System.nanoTime();
+    CloseCost closeCost = new CloseCost();
     Thread.sleep(warmup.minusSeconds(1));
     List<LagMonitor.Sample> samples = new ArrayList<>();
     try (KafkaConsumer<byte[], byte[]> consumer = input.createConsumer();
@@ -160,9 +172,14 @@ final class LiveBenchmark extends PacedScenario {
       if (billingRows.isEmpty())
         throw new IOException("%s has not created %s".formatted(engine.name(), billing));
       List<Counters> counters = new ArrayList<>();
+      List<ProcessHandle> processes = instance.listProcesses();
       for (Duration delay : List.of(Duration.ofSeconds(1), duration)) {
         long endNanos = System.nanoTime() + delay.toNanos();
-        while (System.nanoTime() - endNanos < 0) samples.add(monitor.takeSample());
+        while (System.nanoTime() - endNanos < 0) {
+          samples.add(monitor.takeSample());
+          closeCost.addSample(
+              (System.nanoTime() - startNanos) / 1e9, CpuSample.readSeconds(processes));
+        }
         counters.add(
             new Counters(
                 System.nanoTime(),
@@ -171,6 +188,12 @@ final class LiveBenchmark extends PacedScenario {
                 CpuSample.readSample(instance.listProcesses())));
       }
       load.get();
+      report.addValue(
+          "close_cpu_ns_per_meter",
+          closeCost.computeCosts(
+              listCloseSeconds(schedule, firstRound, warmup.plus(duration)),
+              (double) meterCount / rate,
+              meterCount));
       if (engine instanceof LiveEngine.Peer) {
         // A peer has no commit records, so its lag is unknown.
         waitUntilIdle(consumer, billingRows);
@@ -181,19 +204,6 @@ final class LiveBenchmark extends PacedScenario {
       }
       return reportCounters(counters.getFirst(), counters.getLast(), report);
     }
-  }
-
-  private FutureTask<Long> startLoad(KafkaLocation input) {
-    Workload workload =
-        new Workload(
-            new Fleet(meterCount, partitionCount, seed, skew),
-            new Schedule(Instant.parse(Schedule.DEFAULT_START), ROUND_STEP),
-            dirtyFraction,
-            0,
-            Duration.ZERO);
-    long firstRound =
-        closesWindow ? findFirstRound(workload.schedule(), warmup.plus(duration.dividedBy(2))) : 0;
-    return startLoad(workload, firstRound, warmup.plus(duration), input);
   }
 
   /** An engine that falls behind shows in {@code billing_rows_per_event}. */

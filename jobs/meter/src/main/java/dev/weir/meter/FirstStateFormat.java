@@ -3,7 +3,6 @@ package dev.weir.meter;
 import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
-import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -50,9 +49,7 @@ final class FirstStateFormat {
   }
 
   static void migrateMeters(
-      StateRegistry registry,
-      ValueState<MeterState> meterState,
-      MapState<Integer, Window> openWindows) {
+      StateRegistry registry, ValueState<MeterState> meterState, OpenWindows openWindows) {
     registry.migrateValueState(
         "meter",
         METER_CODEC,
@@ -64,7 +61,7 @@ final class FirstStateFormat {
               Window.EMPTY);
           var latest = windows.pollLastEntry();
           meterState.setValue(new MeterState(saved.billing(), latest.getKey(), latest.getValue()));
-          windows.forEach(openWindows::putValue);
+          windows.forEach((index, window) -> openWindows.putWindow(index, latest.getKey(), window));
         });
   }
 

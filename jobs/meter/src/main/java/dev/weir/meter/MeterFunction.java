@@ -2,9 +2,7 @@ package dev.weir.meter;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
-import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
-import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -28,22 +26,21 @@ import java.util.List;
  */
 final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> {
   private final ValueState<MeterState> meterState;
-  private final MapState<Integer, Window> openWindows;
+  private final OpenWindows openWindows;
   private final TimeMapState<Window> closedWindows;
   private final TimeMapState<BillingTotals> earlierPeriods;
   private final TariffCalendar calendar;
 
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
     Duration retention = parameters.retention();
-    Codec<Window> windowCodec = Codecs.forCompactRecord(Window.class);
     meterState = registry.declareValueState("latest", MeterState.class);
-    openWindows =
-        registry.declareMapState("open-windows", Codecs.forClass(Integer.class), windowCodec);
+    openWindows = new OpenWindows(registry);
     closedWindows =
         FirstStateFormat.migrateWindows(
             registry,
             retention,
-            registry.declareTimeMapState("closed-windows", windowCodec, retention));
+            registry.declareTimeMapState(
+                "closed-windows", Codecs.forCompactRecord(Window.class), retention));
     earlierPeriods =
         FirstStateFormat.migratePeriods(
             registry,
@@ -77,7 +74,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     long windowStart = reading.computeWindowEnd() - Intervals.WINDOW_MILLIS;
     if (context.getJobWatermark() >= windowStart
         && context.getJobWatermark() < windowStart + Intervals.MINUTE_MILLIS)
-      removeObsoleteWindow(reading.computeWindowIndex() - 1, context);
+      removeObsoleteWindow(getState().windowIndex(), context);
     long minuteEnd = Intervals.computeMinuteEnd(reading.timestamp());
     if (minuteEnd > context.getRecordWatermark()) {
       context.emitRecord(new FeederEnergy(reading.feederId(), minuteEnd, reading.energyMilliwh()));
@@ -140,8 +137,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
         && findWindow(reading.computeWindowIndex(), context.getJobWatermark()).hasReading(reading))
       return false;
     if (reading.computeWindowIndex() > state.windowIndex()) {
-      removeObsoleteWindow(state.windowIndex() - 1, context);
-      if (!state.window().isEmpty()) storeEarlierWindow(state.windowIndex(), state.window());
+      removeObsoleteWindow(state.windowIndex(), context);
+      openWindows.movePreviousWindow(state.windowIndex());
+      if (!state.window().isEmpty())
+        storeEarlierWindow(state.windowIndex(), reading.computeWindowIndex(), state.window());
       state = state.withWindow(reading.computeWindowIndex(), Window.EMPTY);
     }
     BillingTotals billing = state.billing();
@@ -221,7 +220,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   Window findWindow(int windowIndex, long jobWatermark) {
     MeterState state = getState();
     if (windowIndex == state.windowIndex()) return state.window();
-    Window window = hasEnded(windowIndex, jobWatermark) ? null : openWindows.getValue(windowIndex);
+    Window window =
+        hasEnded(windowIndex, jobWatermark)
+            ? null
+            : openWindows.findWindow(windowIndex, state.windowIndex());
     if (window == null) window = closedWindows.getValue(Intervals.computeWindowEnd(windowIndex));
     return window == null ? Window.EMPTY : window;
   }
@@ -234,8 +236,9 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return closedWindows.hasExpired(Intervals.computeWindowEnd(windowIndex));
   }
 
-  private void removeObsoleteWindow(int windowIndex, KeyedContext<Long, ?> context) {
-    if (hasEnded(windowIndex, context.getJobWatermark())) openWindows.removeValue(windowIndex);
+  private void removeObsoleteWindow(int latestIndex, KeyedContext<Long, ?> context) {
+    if (hasEnded(latestIndex - 1, context.getJobWatermark()))
+      openWindows.removeWindow(latestIndex - 1, latestIndex);
   }
 
   private static boolean hasEnded(int windowIndex, long jobWatermark) {
@@ -247,16 +250,16 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     if (windowIndex == state.windowIndex()) {
       meterState.setValue(state.withWindow(windowIndex, window));
     } else {
-      storeEarlierWindow(windowIndex, window);
+      storeEarlierWindow(windowIndex, state.windowIndex(), window);
     }
   }
 
-  private void storeEarlierWindow(int windowIndex, Window window) {
+  private void storeEarlierWindow(int windowIndex, int latestIndex, Window window) {
     if (window.isClosed()) {
-      openWindows.removeValue(windowIndex);
+      openWindows.removeWindow(windowIndex, latestIndex);
       closedWindows.putValue(Intervals.computeWindowEnd(windowIndex), window);
     } else {
-      openWindows.putValue(windowIndex, window);
+      openWindows.putWindow(windowIndex, latestIndex, window);
     }
   }
 

@@ -175,16 +175,33 @@ class MeterFunctionTest {
   void closeLeavesMeterRowUnchangedUntilNextReading() {
     task.processReading(START, START);
     task.processReading(END, START);
-    Map<Object, Object> openWindows = Map.copyOf(task.mapEntries);
+    byte[] previous = task.encodedValues.get("previous-window0");
     byte[] latest = task.encodedValues.get("latest0");
 
     task.fireTimers(END);
     assertThat(task.selectRows(UsageRow.class)).containsExactly(new UsageRow(1, START, 0, 1, 0, 1));
-    assertThat(task.mapEntries).hasSize(1).isEqualTo(openWindows);
+    assertThat(task.encodedValues.get("previous-window0")).isNotNull().isSameAs(previous);
+    assertThat(task.countOpenWindows()).isEqualTo(1);
     assertThat(task.encodedValues.get("latest0")).isSameAs(latest);
 
     task.processReading(END + 15_000, END);
-    assertThat(task.mapEntries).isEmpty();
+    assertThat(task.countOpenWindows()).isZero();
+  }
+
+  @Test
+  void continuesPreviousWindowThatTheSecondStateFormatKeptInTheMap() {
+    task.processReading(END, START);
+    task.mapEntries.put(Intervals.computeWindowIndex(START), new Window(1, 7, 0, (byte) 0));
+    task.timers.add(END);
+
+    task.processReading(START, START);
+    task.processReading(START + 15_000, START);
+    task.fireTimers(END);
+    task.processReading(END + 15_000, END);
+
+    assertThat(task.selectRows(RejectedRow.class)).hasSize(1);
+    assertThat(task.selectRows(UsageRow.class)).containsExactly(new UsageRow(1, START, 0, 8, 0, 2));
+    assertThat(task.countOpenWindows()).isZero();
   }
 
   @Property(tries = 300, seed = "3")
@@ -207,7 +224,7 @@ class MeterFunctionTest {
         .containsExactlyInAnyOrderElementsOf(delayed.selectRows(UsageRow.class));
     assertThat(timely.selectRows(RejectedRow.class))
         .isEqualTo(delayed.selectRows(RejectedRow.class));
-    assertThat(timely.mapEntries).hasSizeLessThanOrEqualTo(1);
+    assertThat(timely.countOpenWindows()).isLessThanOrEqualTo(1);
   }
 
   @Test
@@ -331,6 +348,10 @@ class MeterFunctionTest {
       watermark = Math.max(recordWatermark, jobWatermark);
       migrations.forEach(Runnable::run);
       function.processRecord(new Reading(1, 1, timestamp, timestamp, energyMilliwh), this);
+    }
+
+    int countOpenWindows() {
+      return mapEntries.size() + (encodedValues.containsKey("previous-window0") ? 1 : 0);
     }
 
     void runCheckpointCallback() {

@@ -42,8 +42,13 @@ public final class ByteArrayOutput implements BinaryOutput {
   @Override
   public void writeSignedVarLong(long value) {
     long encoded = (value << 1) ^ (value >> 63);
-    if (encoded >>> 56 != 0 || length > bytes.length - Long.BYTES) {
+    if (length > bytes.length - Long.BYTES) {
       writeVarLong(encoded);
+      return;
+    }
+    if (encoded >>> 56 != 0) {
+      writeLong(Long.expand(encoded, ByteArrayInput.VALUE_BITS) | ~ByteArrayInput.VALUE_BITS);
+      writeVarLong(encoded >>> 56);
       return;
     }
     long word = Long.expand(encoded, ByteArrayInput.VALUE_BITS);

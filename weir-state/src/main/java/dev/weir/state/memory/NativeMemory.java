@@ -32,7 +32,6 @@ public final class NativeMemory {
   private static final MethodHandle GET_BYTE = AddressAccess.INSTANCE.createGetter(byte.class);
   private static final MethodHandle PUT_BYTE = AddressAccess.INSTANCE.createSetter(byte.class);
   private static final MethodHandle GET_SHORT = AddressAccess.INSTANCE.createGetter(short.class);
-  private static final MethodHandle PUT_SHORT = AddressAccess.INSTANCE.createSetter(short.class);
   private static final MethodHandle GET_INT = AddressAccess.INSTANCE.createGetter(int.class);
   private static final MethodHandle PUT_INT = AddressAccess.INSTANCE.createSetter(int.class);
   private static final MethodHandle GET_LONG = AddressAccess.INSTANCE.createGetter(long.class);
@@ -155,14 +154,6 @@ public final class NativeMemory {
     }
   }
 
-  static void putShort(long address, int value) {
-    try {
-      PUT_SHORT.invokeExact(address, (short) value);
-    } catch (Throwable thrown) {
-      throw RecordReflection.propagateThrowable(thrown);
-    }
-  }
-
   public static int getInt(long address) {
     try {
       return (int) GET_INT.invokeExact(address);
@@ -207,7 +198,14 @@ public final class NativeMemory {
   }
 
   public static void writeBytes(long address, byte[] source, int offset, int length) {
-    MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+    if (length < Long.BYTES || length > MAX_WORD_COPY_BYTES) {
+      MemorySegment.copy(source, offset, ALL, JAVA_BYTE, address, length);
+      return;
+    }
+    int lastIndex = length - Long.BYTES;
+    for (int index = 0; index < lastIndex; index += Long.BYTES)
+      putLong(address + index, LittleEndian.getLong(source, offset + index));
+    putLong(address + lastIndex, LittleEndian.getLong(source, offset + lastIndex));
   }
 
   /** Copies between ranges that may overlap. */

@@ -2,6 +2,7 @@ package dev.weir.state.memory;
 
 import static dev.weir.state.memory.NativeMemory.CACHE_LINE_BYTES;
 
+import dev.weir.state.table.EntryKey;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -245,6 +246,12 @@ public final class RowArena {
     Rows.setFlags(copyAddress, Rows.DIRTY);
   }
 
+  /** Appends a dirty row without a value's bytes: {@code valueLength} is 0 or a tombstone. */
+  public void appendKey(EntryKey key, int valueLength) {
+    int row = allocateRow(Rows.computeRowBytes(key.getLength(), valueLength));
+    Rows.initializeRow(getAddress(row), key, valueLength, Rows.DIRTY);
+  }
+
   void freeRow(int row) {
     long address = getAddress(row);
     int rowBytes = Rows.getRowBytes(address);
@@ -304,6 +311,16 @@ public final class RowArena {
   /** Visits the live rows in address order. {@code action} must not allocate rows here. */
   public void forEachRow(IntConsumer action) {
     for (Page page : pagesByAge) forEachRowOfPage(page, action);
+  }
+
+  /** Returns the first row, which may be dead, of the page that holds the middle of the bytes. */
+  int findMiddleRow() {
+    long remainingBytes = usedBytes / 2;
+    for (Page page : pagesByAge) {
+      remainingBytes -= page.usedBytes;
+      if (remainingBytes < 0) return page.getRow(0);
+    }
+    throw new IllegalStateException("The arena is empty");
   }
 
   public int[] listPageIndexes() {

@@ -115,6 +115,7 @@ final class RowIndex {
           "One task holds %d rows in memory, which is the limit. Raise the parallelism."
               .formatted(expectedRowCount));
     }
+    if (capacity == mask + 1L) return;
     long oldAddress = slotsAddress;
     long oldBytes = getByteCount();
     slotsAddress = account.allocateBytes(capacity * Long.BYTES);

@@ -7,6 +7,9 @@ import java.util.Arrays;
  * The dirty rows of a frozen arena in unsigned key order. It sorts primitives of four key bytes and
  * a row, and then each range of equal bytes by the next four. The primitives are in native memory,
  * because a heap may be much smaller than the rows. Only one thread may use it.
+ *
+ * <p>Most keys of a time map or of timers start with one time. So the rows that share their first 8
+ * bytes with a row from the middle of the arena are sorted separately, from the next byte on.
  */
 public final class RowSorter implements AutoCloseable {
   /** The longest range that is sorted in a heap array. */
@@ -23,38 +26,69 @@ public final class RowSorter implements AutoCloseable {
   private final long itemsAddress;
   private final long[] buffer;
   private final long[] addresses = new long[PREFETCH_COUNT];
-  private int rowCount;
+  private final int capacity;
+  private final long sharedPrefix;
+
+  /** The rows that have {@link #sharedPrefix}. Their items come first. */
+  private int sharedCount;
+
+  /** The other rows, whose items end at {@link #capacity}. */
+  private int otherCount;
+
+  /** The other rows that precede those with {@link #sharedPrefix}. */
+  private int lowerCount;
 
   public RowSorter(RowArena arena) {
     this.arena = arena;
     buffer = new long[Math.min(arena.getRowCount(), MAX_BUFFER_LENGTH)];
-    itemBytes = (arena.getRowCount() + 1L) * Long.BYTES;
+    capacity = arena.getRowCount();
+    itemBytes = (capacity + 1L) * Long.BYTES;
     itemsAddress = NativeMemory.allocateBytes(itemBytes);
+    sharedPrefix = capacity == 0 ? 0 : readPrefix(arena.getAddress(arena.findMiddleRow()));
     arena.forEachRow(this::addRowIfDirty);
-    sortByDigits(0, rowCount, 0);
+    sortByDigits(0, sharedCount, Long.BYTES);
+    sortByDigits(capacity - otherCount, capacity, 0);
   }
 
   private void addRowIfDirty(int row) {
     long address = arena.getAddress(row);
-    if (Rows.hasAnyFlag(address, Rows.DIRTY)) setItem(rowCount++, readDigit(address, 0), row);
+    if (!Rows.hasAnyFlag(address, Rows.DIRTY)) return;
+    long prefix = readPrefix(address);
+    if (prefix == sharedPrefix) {
+      setItem(sharedCount++, readDigit(address, Long.BYTES), row);
+    } else {
+      setItem(capacity - ++otherCount, (int) (prefix >>> Integer.SIZE), row);
+      lowerCount += Long.compareUnsigned(prefix, sharedPrefix) >>> 31;
+    }
+  }
+
+  /** Entry keys have at least 8 bytes. */
+  private static long readPrefix(long address) {
+    return Long.reverseBytes(NativeMemory.getLong(Rows.getKeyAddress(address)));
   }
 
   public int getRowCount() {
-    return rowCount;
+    return sharedCount + otherCount;
   }
 
   public long getAddress(int index) {
-    return arena.getAddress((int) getItem(index));
+    int sharedIndex = index - lowerCount;
+    if (sharedIndex >= 0 && sharedIndex < sharedCount) return getItemAddress(sharedIndex);
+    return getItemAddress(capacity - otherCount + (sharedIndex < 0 ? index : index - sharedCount));
+  }
+
+  private long getItemAddress(int itemIndex) {
+    return arena.getAddress((int) getItem(itemIndex));
   }
 
   public boolean hasKeyAt(int index, EntryKey key) {
-    return index >= 0 && index < rowCount && RowTable.hasKey(getAddress(index), key);
+    return index >= 0 && index < getRowCount() && RowTable.hasKey(getAddress(index), key);
   }
 
   /** Returns {@link #getAddress} during a scan, and loads the following rows into the CPU cache. */
   public long scanAddress(int index) {
     if (index % PREFETCH_COUNT == 0) {
-      int count = Math.min(rowCount - index, PREFETCH_COUNT);
+      int count = Math.min(getRowCount() - index, PREFETCH_COUNT);
       for (int i = 0; i < count; i++) addresses[i] = getAddress(index + i);
       NativeMemory.prefetchRanges(addresses, count, NativeMemory.CACHE_LINE_BYTES + Long.BYTES);
       // A copied row is not aligned, so it may end in a third cache line.
@@ -66,7 +100,7 @@ public final class RowSorter implements AutoCloseable {
   private void sortRange(int start, int end, int keyOffset) {
     boolean hasKeyBytes = false;
     for (int i = start; i < end; i++) {
-      long address = getAddress(i);
+      long address = getItemAddress(i);
       hasKeyBytes |= Rows.getKeyLength(address) > keyOffset;
       setItem(i, readDigit(address, keyOffset), (int) getItem(i));
     }
@@ -76,7 +110,7 @@ public final class RowSorter implements AutoCloseable {
     }
     // The keys differ only in the number of trailing zero bytes.
     for (int i = start; i < end; i++)
-      setItem(i, Rows.getKeyLength(getAddress(i)), (int) getItem(i));
+      setItem(i, Rows.getKeyLength(getItemAddress(i)), (int) getItem(i));
     sortItems(start, end);
   }
 

@@ -87,7 +87,7 @@ public final class RowTable {
     return markedRows.getByteCount();
   }
 
-  /** Returns whether the table allocated a page since {@link #collectGarbage}. */
+  /** Returns whether the table allocated a page since {@link #collectDeadRows}. */
   public boolean hasGrown() {
     return arena.hasGrown();
   }
@@ -157,12 +157,7 @@ public final class RowTable {
   public int insertRow(EntryKey key, int valueLength) {
     checkValueLength(valueLength);
     int row = arena.allocateRow(Rows.computeCapacity(key.getLength(), valueLength));
-    long address = arena.getAddress(row);
-    Rows.setValueLength(address, valueLength);
-    Rows.setSequence(address, 0);
-    Rows.setKeyLength(address, key.getLength());
-    Rows.setFlags(address, 0);
-    NativeMemory.writeBytes(Rows.getKeyAddress(address), key.getBytes(), 0, key.getLength());
+    Rows.initializeRow(arena.getAddress(row), key, valueLength, 0);
     index.addRow((int) key.computeHash(), row);
     return row;
   }
@@ -373,9 +368,14 @@ public final class RowTable {
 
   /** Frees some garbage, and the capacity that was reserved and not used. */
   public void collectGarbage() {
-    freeGarbagePages();
+    collectDeadRows();
     index.shrinkIfSparse();
     arena.setExpectedBytes(0);
+  }
+
+  /** Like {@link #collectGarbage}, but keeps the reserved capacity. */
+  public void collectDeadRows() {
+    freeGarbagePages();
     arena.resetGrowth();
   }
 

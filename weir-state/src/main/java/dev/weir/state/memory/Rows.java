@@ -1,5 +1,7 @@
 package dev.weir.state.memory;
 
+import dev.weir.state.table.EntryKey;
+
 /**
  * The layout of a row in native memory: a 16-byte header, the entry key, the value and spare bytes.
  */
@@ -38,7 +40,7 @@ public final class Rows {
 
   private Rows() {}
 
-  static int computeRowBytes(int keyLength, int valueLength) {
+  public static int computeRowBytes(int keyLength, int valueLength) {
     int alignment = 1 << ALIGNMENT_BITS;
     return (HEADER_BYTES + keyLength + Math.max(0, valueLength) + alignment - 1) & -alignment;
   }
@@ -50,6 +52,15 @@ public final class Rows {
     return rowBytes > NativeMemory.CACHE_LINE_BYTES && lineBytes - rowBytes <= lineBytes / 4
         ? lineBytes
         : rowBytes;
+  }
+
+  /** Initializes a new row, except for its size and its value's bytes. */
+  static void initializeRow(long address, EntryKey key, int valueLength, int flags) {
+    setValueLength(address, valueLength);
+    // The sequence number 0, the key's length and the flags.
+    NativeMemory.putLong(
+        address + SEQUENCE_OFFSET, (long) (key.getLength() | flags << Short.SIZE) << Integer.SIZE);
+    NativeMemory.writeBytes(getKeyAddress(address), key.getBytes(), 0, key.getLength());
   }
 
   public static int getRowBytes(long address) {
@@ -79,10 +90,6 @@ public final class Rows {
 
   public static int getKeyLength(long address) {
     return NativeMemory.getShort(address + KEY_LENGTH_OFFSET);
-  }
-
-  static void setKeyLength(long address, int keyLength) {
-    NativeMemory.putShort(address + KEY_LENGTH_OFFSET, keyLength);
   }
 
   static int getFlags(long address) {

@@ -82,7 +82,7 @@ public final class EntryScanner {
       EntryKey key = entry.getKey();
       if (entry.getValueLength() < 0 || StateDescriptor.isExpired(key.getTime(), expiredTime))
         continue;
-      recordKey.setBytes(key.getBytes(), Long.BYTES, key.getLength() - Long.BYTES);
+      recordKey.setRecordKeyOfTime(key);
       int start = entry.getValueOffset();
       byte[] value = Arrays.copyOfRange(entry.getBytes(), start, start + entry.getValueLength());
       passEntry(stateName, key.getTime(), null, stateName == null ? null : value);

@@ -24,13 +24,20 @@ record HotRows(
     RowTable keyTable,
     List<Run> keyRuns,
     RowTable timerTable,
+    BulkTimers bulkTimers,
     List<Run> timerRuns)
     implements DetachedRows {
 
   static HotRows createEmpty(StoreSpec spec, SharedResources resources) {
     MemoryBudget.Account account =
         resources.memoryBudget().openAccount(spec.jobId(), spec.namer().epoch());
-    return new HotRows(account, new RowTable(account), List.of(), new RowTable(account), List.of());
+    return new HotRows(
+        account,
+        new RowTable(account),
+        List.of(),
+        new RowTable(account),
+        new BulkTimers(account),
+        List.of());
   }
 
   /**
@@ -46,11 +53,13 @@ record HotRows(
         findLoadedKeyRuns(selectTree(laterRuns, Run.KEY_TREE)).filter(_ -> keepsKeyTable);
     Optional<List<Run>> loadedTimerRuns =
         findLoadedTimerRuns(selectTree(laterRuns, Run.TIMER_TREE));
+    if (loadedTimerRuns.isEmpty()) bulkTimers.closeTimers();
     return new HotRows(
         account,
         loadedKeyRuns.isPresent() ? keyTable : replaceTable(keyTable),
         loadedKeyRuns.orElse(List.of()),
         loadedTimerRuns.isPresent() ? timerTable : replaceTable(timerTable),
+        bulkTimers,
         loadedTimerRuns.orElse(List.of()));
   }
 
@@ -120,6 +129,7 @@ record HotRows(
   public void close() {
     keyTable.closeTable();
     timerTable.closeTable();
+    bulkTimers.closeTimers();
     account.closeAccount();
     account.trimAllocator();
   }

@@ -213,6 +213,11 @@ final class HotTree {
     }
   }
 
+  /** Deletes an entry of the runs that has no row, and will not be looked up in them. */
+  void logTombstone(EntryKey key) {
+    deletedRows.appendKey(key, Rows.TOMBSTONE);
+  }
+
   /** Empties the log. The caller releases the result. */
   RowArena takeLoggedTombstones() {
     RowArena rows = deletedRows;
@@ -263,10 +268,13 @@ final class HotTree {
     return evictsMarks;
   }
 
-  /** Freezes the changes, which {@link #continueCopy} then copies. */
-  void beginCopy(int sequence) {
+  /**
+   * Freezes the changes, and returns the arena to which {@link #continueCopy} copies them. With
+   * {@code hasOtherEntries}, the runs hold current entries that have no row, so none is retired.
+   */
+  RowArena beginCopy(int sequence, boolean hasOtherEntries) {
     List<Run> runs = coldReader.getRuns(treeId);
-    boolean isAllDirty = table.getDirtyBytes() == table.getLiveBytes();
+    boolean isAllDirty = !hasOtherEntries && table.getDirtyBytes() == table.getLiveBytes();
     int maxRetiredSequence = !isResident ? 0 : isAllDirty ? sequence : retirableSequence;
     retiredSequence =
         Arrays.stream(RetirementScan.findBoundaries(runs))
@@ -276,7 +284,8 @@ final class HotTree {
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     // A scan reads the stamps of the whole table.
     unscannedBytes += getChangedBytes();
-    needsScan = isResident && keepsRuns && unscannedBytes >= table.getLiveBytes() / 4;
+    needsScan =
+        isResident && !hasOtherEntries && keepsRuns && unscannedBytes >= table.getLiveBytes() / 4;
     if (needsScan || !keepsRuns) unscannedBytes = 0;
     frozenSequence = sequence;
     frozenBytes = table.getDirtyBytes();
@@ -289,6 +298,7 @@ final class HotTree {
       copiedRows = table.createArena();
     }
     table.beginCopy(new RowCopy(copiedRows, sequence, keepsRuns, isResident));
+    return copiedRows;
   }
 
   /**

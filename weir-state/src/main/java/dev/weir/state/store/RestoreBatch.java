@@ -12,6 +12,7 @@ import dev.weir.state.table.RunCursor;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Applies restored entries to a tree in batches, so that the cache misses of their index slots and
@@ -24,6 +25,7 @@ final class RestoreBatch {
 
   private final HotTree tree;
   private final RowTable table;
+  private final Predicate<BlockCursor> otherTarget;
   private final EntryKey[] keys = new EntryKey[MAX_ENTRY_COUNT];
   private final long[] hashes = new long[MAX_ENTRY_COUNT];
   private final int[] sequences = new int[MAX_ENTRY_COUNT];
@@ -33,7 +35,9 @@ final class RestoreBatch {
   private ByteArrayOutput values = ValueBuffers.createBuffer();
   private int entryCount;
 
-  RestoreBatch(HotTree tree) {
+  /** An entry that {@code otherTarget} takes gets no row. */
+  RestoreBatch(HotTree tree, Predicate<BlockCursor> otherTarget) {
+    this.otherTarget = otherTarget;
     this.tree = tree;
     table = tree.getTable();
     Arrays.setAll(keys, _ -> new EntryKey());
@@ -45,9 +49,12 @@ final class RestoreBatch {
    */
   boolean loadEntries(RunCursor cursor, BooleanSupplier exceedsMemory) throws IOException {
     BlockCursor entry = cursor.getEntry();
+    int otherCount = 0;
     do {
       if (entry.lacksValue()) {
         LargeValueLimit.SCANS.runAction(entry.getValueLength(), () -> applyLargeEntry(cursor));
+      } else if (otherTarget.test(entry)) {
+        if (++otherCount % MAX_ENTRY_COUNT != 0) continue;
       } else {
         addEntry(entry);
         if (entryCount < MAX_ENTRY_COUNT && values.getLength() < MAX_BATCH_BYTES) continue;

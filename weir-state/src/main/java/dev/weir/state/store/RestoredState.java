@@ -39,7 +39,7 @@ record RestoredState(List<StateDescriptor> states, List<Run> runs, long rowCount
     return sumTimerRuns(Run::getEntryCount);
   }
 
-  long estimateTimerRowBytes() {
+  private long estimateTimerRowBytes() {
     return sumTimerRuns(Run::getEntryBytes) + estimateTimerCount() * TIMER_HEADER_BYTES;
   }
 

@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the frozen table stays readable until the runs contain its entries.
  */
 final class StoredTimeMapState<V> implements TimeMapState<V> {
+  /** After this many writes by one bulk timer, its other keys are expected to write too. */
+  private static final int MIN_BULK_WRITE_COUNT = 256;
+
   private final KeySelection selection;
+  private final Timers timers;
   private final ColdReader coldReader;
   private final MemoryBudget.Account account;
   private final String name;
@@ -35,14 +39,17 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   private @Nullable RowTable frozenTable;
   private int frozenSequence;
   private long expiredTime;
+  private int bulkWriteCount;
 
   StoredTimeMapState(
       KeySelection selection,
+      Timers timers,
       ColdReader coldReader,
       MemoryBudget.Account account,
       StateDescriptor descriptor,
       Codec<V> codec) {
     this.selection = selection;
+    this.timers = timers;
     this.coldReader = coldReader;
     this.account = account;
     this.codec = codec;
@@ -72,7 +79,17 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     selection.checkWritable();
     codec.writeValue(value, writes.startValue());
     writes.addWrite(activeTable, time, selection.getKey());
+    int remainingCount = timers.getRemainingBulkCount();
+    if (remainingCount == 0) bulkWriteCount = 0;
+    else if (++bulkWriteCount == MIN_BULK_WRITE_COUNT) reserveRows(remainingCount);
     selection.limitChanges();
+  }
+
+  /** Avoids the growth of the index, up to a size that is a small part of the memory budget. */
+  private void reserveRows(int addedCount) {
+    long rowBytes = activeTable.getLiveBytes() / Math.max(1, activeTable.getRowCount()) + 1;
+    long count = Math.min(addedCount, account.getSmallStoreBytes() / rowBytes);
+    activeTable.reserveCapacity(activeTable.getRowCount() + count, count * rowBytes);
   }
 
   @Override
@@ -146,6 +163,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     writes.applyWrites(activeTable);
     RowTable table = activeTable;
     activeTable = new RowTable(account);
+    bulkWriteCount = 0;
     frozenTable = table;
     frozenSequence = sequence;
     table.getArena().tryAddReference();

@@ -14,7 +14,6 @@ import dev.weir.state.StoreSpec;
 import dev.weir.state.StoredSchemas;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowTable;
-import dev.weir.state.memory.TimerHeap;
 import dev.weir.state.snapshot.DroppedStates;
 import dev.weir.state.snapshot.FrozenState;
 import dev.weir.state.snapshot.FrozenTree;
@@ -62,7 +61,7 @@ public final class TieredStore implements KeyedStore {
   private final BucketScan.Context scanContext;
   private final DiskCache.JobFiles files;
   private final TimerTree timerSet;
-  private final TimerQueue timers;
+  private final Timers timers;
   private final TimerPrefetcher timerPrefetcher;
   private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
 
@@ -113,7 +112,7 @@ public final class TieredStore implements KeyedStore {
             selection, keyTree, coldReader, resources.memoryBudget().getLimitBytes());
     files = resources.diskCache().getJobFiles(spec.jobId());
     timerSet = new TimerTree(timerTree, account, coldReader);
-    timers = new TimerQueue(timerSet, keyTable, new TimerHeap(account));
+    timers = new Timers(timerTree, timerSet, rows.bulkTimers(), keyTable, account);
     timerPrefetcher = new TimerPrefetcher(timers, timerSet, keyTree, coldReader);
     sequence = coldReader.getDurableSequence();
   }
@@ -141,8 +140,7 @@ public final class TieredStore implements KeyedStore {
         isLoaded = store.loadHotTier(restored, rows, resources, oversizedTreeIds, Long.MAX_VALUE);
         if (isLoaded) return store;
         // The estimate assumes that all key groups have the same size.
-        boolean hasMoreKeyBytes =
-            store.keyTable.getLiveBytes() > store.timerTree.getTable().getLiveBytes();
+        boolean hasMoreKeyBytes = store.keyTable.getLiveBytes() > store.timers.countBytes();
         if (!oversizedTreeIds.add(hasMoreKeyBytes ? Run.KEY_TREE : Run.TIMER_TREE))
           oversizedTreeIds.add(Run.KEY_TREE);
       } finally {
@@ -183,14 +181,12 @@ public final class TieredStore implements KeyedStore {
       writer.downloadTree(Run.KEY_TREE);
     }
     List<Run> timerRuns = coldReader.getRuns(Run.TIMER_TREE);
-    RowTable timerTable = timerTree.getTable();
     if (!loaded.timerRuns().isEmpty()) {
       runs.addAll(timerRuns);
     } else if (timerRuns.isEmpty()
         || (!oversizedTreeIds.contains(Run.TIMER_TREE)
             && account.tryReserveBytes(restored.estimateTimerBytes()))) {
       runs.addAll(timerRuns);
-      timerTable.reserveCapacity(restored.estimateTimerCount(), restored.estimateTimerRowBytes());
     } else {
       timerSet.lowerHorizon(Long.MIN_VALUE);
     }
@@ -199,11 +195,12 @@ public final class TieredStore implements KeyedStore {
     BooleanSupplier exceedsMemory =
         () ->
             account.hasExceededReservation()
-                || keyTable.getLiveBytes() + timerTable.getLiveBytes() > maxRowBytes;
+                || keyTable.getLiveBytes() + timers.countBytes() > maxRowBytes;
     if (!TreeLoader.loadTrees(
-        runs, keyTree, timerTree, writer.getReader(), resources, exceedsMemory)) return false;
+        runs, keyTree, timerTree, timers, writer.getReader(), resources, exceedsMemory))
+      return false;
     account.releaseReservation();
-    timers.rebuildLists();
+    timers.finishRestore();
     return true;
   }
 
@@ -230,7 +227,8 @@ public final class TieredStore implements KeyedStore {
     StateDescriptor.checkRetention(name, retention);
     long millis = StateDescriptor.convertRetention(retention);
     StateDescriptor descriptor = catalog.declareState(name, Kind.TIME_MAP, null, codec, millis);
-    var timeMap = new StoredTimeMapState<>(selection, coldReader, account, descriptor, codec);
+    var timeMap =
+        new StoredTimeMapState<>(selection, timers, coldReader, account, descriptor, codec);
     timeMaps.add(timeMap);
     return timeMap;
   }
@@ -304,7 +302,7 @@ public final class TieredStore implements KeyedStore {
   }
 
   private long reportChangedBytes() {
-    long changedBytes = keyTree.getChangedBytes() + TIMER_WEIGHT * timerTree.getChangedBytes();
+    long changedBytes = keyTree.getChangedBytes() + TIMER_WEIGHT * timers.getChangedBytes();
     for (StoredTimeMapState<?> timeMap : timeMaps) changedBytes += timeMap.getChangedBytes();
     if (Math.abs(changedBytes - reportedChangedBytes) > account.getReportThreshold()) {
       account.setChangedBytes(changedBytes);
@@ -406,7 +404,7 @@ public final class TieredStore implements KeyedStore {
 
   /** Unlike the changed bytes, this excludes rows that are only marked, which no spill releases. */
   private long countUnsavedBytes() {
-    long unsavedBytes = keyTree.getUnsavedBytes() + TIMER_WEIGHT * timerTree.getUnsavedBytes();
+    long unsavedBytes = keyTree.getUnsavedBytes() + TIMER_WEIGHT * timers.getChangedBytes();
     for (StoredTimeMapState<?> timeMap : timeMaps) unsavedBytes += timeMap.getChangedBytes();
     return unsavedBytes;
   }
@@ -469,13 +467,11 @@ public final class TieredStore implements KeyedStore {
     }
     reclaimMemory();
     stepStartBytes = 0;
-    long timerStartTime = timers.findStartTime();
-    timerSet.discardTombstonesBefore(timerStartTime);
     sequence = Math.incrementExact(sequence);
     List<StateDescriptor> states =
         catalog.applyWatermark(isSpill || isExpirySuspended ? Long.MIN_VALUE : watermark);
-    keyTree.beginCopy(sequence);
-    timerTree.beginCopy(sequence);
+    var _ = keyTree.beginCopy(sequence, /* hasOtherEntries= */ false);
+    long timerStartTime = timers.beginCopy(sequence);
     List<FrozenTree> trees = new ArrayList<>();
     for (StoredTimeMapState<?> timeMap : timeMaps) {
       trees.add(timeMap.freezeChanges(sequence));
@@ -509,7 +505,7 @@ public final class TieredStore implements KeyedStore {
   private boolean continueCopy() {
     Objects.requireNonNull(frozenState, "No snapshot has begun");
     selection.forgetRow();
-    return timerTree.continueCopy() && keyTree.continueCopy();
+    return timers.continueCopy() && keyTree.continueCopy();
   }
 
   private PendingSnapshot finishCopy() {
@@ -568,6 +564,7 @@ public final class TieredStore implements KeyedStore {
             keyTable,
             coldReader.getRuns(Run.KEY_TREE),
             timerTree.getTable(),
+            timers.getBulkTimers(),
             coldReader.getRuns(Run.TIMER_TREE));
     CompletableFuture<Optional<DetachedRows>> receiver = retainedRows.getAndSet(null);
     boolean isRetained = receiver != null && isAtSnapshot();

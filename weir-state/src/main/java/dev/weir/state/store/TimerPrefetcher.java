@@ -18,15 +18,15 @@ final class TimerPrefetcher {
   /** With fewer, the jobs of a load read the same blocks (journal/timer-prefetch.md). */
   private static final int MAX_LOOK_AHEAD_COUNT = 1023;
 
-  private final TimerQueue queue;
+  private final Timers timers;
   private final TimerTree timerTree;
   private final HotTree keyTree;
   private final ColdReader coldReader;
   private @Nullable BackgroundRead<List<ColdReader.LoadedEntry>> rowLoad;
   private int loadCount;
 
-  TimerPrefetcher(TimerQueue queue, TimerTree timerTree, HotTree keyTree, ColdReader coldReader) {
-    this.queue = queue;
+  TimerPrefetcher(Timers timers, TimerTree timerTree, HotTree keyTree, ColdReader coldReader) {
+    this.timers = timers;
     this.timerTree = timerTree;
     this.keyTree = keyTree;
     this.coldReader = coldReader;
@@ -43,17 +43,17 @@ final class TimerPrefetcher {
 
   private @Nullable CompletableFuture<?> startLoad(long watermark) {
     EntryKey key;
-    while ((key = queue.peekDueKey(watermark)) == null) {
+    while ((key = timers.peekDueKey(watermark)) == null) {
       if (!timerTree.mayLackTimers(watermark)) return null;
       CompletableFuture<?> load = timerTree.prefetchBatch();
       if (!load.isDone()) return load;
-      queue.loadTimers();
+      timers.loadTimers();
     }
     // The previous timer may have prefetched entries of other trees, which must not become rows.
     var _ = coldReader.loadMissingEntries();
     if (keyTree.isResident() || keyTree.loadRow(key, false) != NO_ROW) return null;
-    queue.forEachLaterDueKey(
-        watermark, computeLookAheadCount(), laterKey -> keyTree.loadRow(laterKey, false));
+    timers.forEachDueKey(
+        watermark, 1 + computeLookAheadCount(), dueKey -> keyTree.loadRow(dueKey, false));
     rowLoad = Objects.requireNonNull(coldReader.loadMissingEntries());
     return rowLoad.future();
   }

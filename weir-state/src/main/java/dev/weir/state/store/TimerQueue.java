@@ -26,6 +26,9 @@ final class TimerQueue {
   private static final int PREFETCH_COUNT = 64;
   private static final int MIN_REBUILD_COUNT = 1024;
 
+  /** A longer list stays, because the next snapshot stores the converted timers again. */
+  private static final int MAX_CONVERTED_COUNT = 4096;
+
   /**
    * A {@link TimerGroup} and its map entry are five objects, which the launcher aligns to 64 bytes.
    */
@@ -68,6 +71,12 @@ final class TimerQueue {
   /** A lower bound of the timestamps in {@link #registrations}. */
   private long minPendingTimestamp = Long.MAX_VALUE;
 
+  /** The first key of {@link #groups}, or the highest value if it is empty. */
+  private long firstTimestamp = Long.MAX_VALUE;
+
+  /** A timestamp whose list has reached the length of a bulk timer. */
+  private @Nullable Long sharedTimestamp;
+
   TimerQueue(TimerTree tree, RowTable keyTable, TimerHeap unlistedTimers) {
     this.unlistedTimers = unlistedTimers;
     this.tree = tree;
@@ -97,7 +106,10 @@ final class TimerQueue {
   private void addTimer(int row, EntryKey key) {
     if (tree.hasTimer(row)) return;
     tree.addTimer(row, key);
-    listTimer(key);
+    TimerGroup group = listTimer(key);
+    if (group != null
+        && group.unreadCount % BulkTimers.MIN_TIMER_COUNT == 0
+        && group.unreadCount <= MAX_CONVERTED_COUNT) sharedTimestamp = key.getTime();
     if (listedCount + unlistedTimers.getEntryCount() > 2L * table.getRowCount() + MIN_REBUILD_COUNT)
       rebuildLists();
   }
@@ -108,13 +120,48 @@ final class TimerQueue {
     tree.deleteTimer(table.findRow(timerKey), timerKey);
   }
 
-  /** Evicts the later half of the timers if the budget is full, and collects garbage. */
-  void reclaimMemory() {
+  /**
+   * Returns a timestamp with enough timers for {@link #removeTimers}, all of them listed, or null.
+   */
+  @Nullable Long pollSharedTimestamp() {
+    if (sharedTimestamp == null) return null;
+    applyRegistrations();
+    Long timestamp = Objects.requireNonNull(sharedTimestamp);
+    sharedTimestamp = null;
+    return groups.containsKey(timestamp) && !hasUnlistedTimer(timestamp) ? timestamp : null;
+  }
+
+  /**
+   * Deletes the timers of {@link #pollSharedTimestamp}, and passes their keys to {@code action}.
+   */
+  void removeTimers(long timestamp, Consumer<EntryKey> action) {
+    forEachKey(
+        timestamp,
+        timestamp,
+        Integer.MAX_VALUE,
+        key -> {
+          timerKey.setTimeKey(timestamp, key);
+          int row = table.findRow(timerKey);
+          if (!tree.hasTimer(row)) return;
+          tree.deleteTimer(row, timerKey);
+          action.accept(key);
+        });
+    removeGroup(timestamp);
+  }
+
+  /** Returns whether a timer precedes {@code timestamp}, which must precede the horizon. */
+  boolean hasTimerBefore(long timestamp) {
+    if (Math.min(firstTimestamp, minPendingTimestamp) >= timestamp && !hasUnlistedTimer(timestamp))
+      return false;
+    applyRegistrations();
+    return timestamp > Long.MIN_VALUE && findDueTimer(timestamp - 1, false) != NO_ROW;
+  }
+
+  void sweepRows() {
     if (tree.sweepRows()) rebuildLists();
-    if (tree.shouldEvict()) {
-      tree.lowerHorizon(findMedianTimestamp());
-      if (tree.sweepRows()) rebuildLists();
-    }
+  }
+
+  void collectGarbage() {
     // A collection would move the rows of a timestamp that is firing, just before they are removed.
     if (groups.isEmpty() || groups.firstEntry().getValue().readOffset == 0) table.collectGarbage();
   }
@@ -122,7 +169,7 @@ final class TimerQueue {
   /**
    * Returns the median of the listed timers before the horizon, so that each eviction lowers it.
    */
-  private long findMedianTimestamp() {
+  long findMedianTimestamp() {
     if (groups.isEmpty()) refillLists();
     SortedMap<Long, TimerGroup> earlyGroups = groups.headMap(tree.getHorizonTimestamp());
     long remainingBytes =
@@ -134,20 +181,25 @@ final class TimerQueue {
     return tree.getHorizonTimestamp();
   }
 
-  private void listTimer(EntryKey key) {
+  /** Returns the list to which it added {@code key}, or null. */
+  private @Nullable TimerGroup listTimer(EntryKey key) {
     if (hasUnlistedTimer(key.getTime())) {
       unlistedTimers.addTimer(key.getTime(), (int) key.computeHash());
-    } else if (appendKey(key)) {
-      trimLists();
+      return null;
     }
+    long previousBytes = heapBytes;
+    TimerGroup group = appendKey(key);
+    if (heapBytes != previousBytes) trimLists();
+    return group;
   }
 
   private boolean hasUnlistedTimer(long maxTimestamp) {
     return unlistedTimers.getEntryCount() > 0 && unlistedTimers.getFirstTimestamp() <= maxTimestamp;
   }
 
-  /** Adds {@code key} to its list, and returns whether that took more heap. */
-  private boolean appendKey(EntryKey key) {
+  /** Adds {@code key} to its list, which it returns. */
+  private TimerGroup appendKey(EntryKey key) {
+    firstTimestamp = Math.min(firstTimestamp, key.getTime());
     TimerGroup group = groups.computeIfAbsent(key.getTime(), _ -> new TimerGroup());
     ByteArrayOutput keys = group.keys;
     long previousBytes = keys.getLength() == 0 ? 0 : group.getHeapBytes();
@@ -156,7 +208,7 @@ final class TimerQueue {
     group.unreadCount++;
     listedCount++;
     heapBytes += group.getHeapBytes() - previousBytes;
-    return group.getHeapBytes() != previousBytes;
+    return group;
   }
 
   /** Moves the latest lists above the limit to {@link #unlistedTimers}. */
@@ -190,10 +242,13 @@ final class TimerQueue {
     TimerGroup group = Objects.requireNonNull(groups.remove(timestamp));
     heapBytes -= group.getHeapBytes();
     listedCount -= group.unreadCount;
+    if (timestamp == firstTimestamp)
+      firstTimestamp = groups.isEmpty() ? Long.MAX_VALUE : groups.firstKey();
   }
 
   void rebuildLists() {
     groups.clear();
+    firstTimestamp = Long.MAX_VALUE;
     listedCount = 0;
     heapBytes = 0;
     unlistedTimers.clearTimers();
@@ -227,16 +282,19 @@ final class TimerQueue {
     return findDueTimer(watermark, false) == NO_ROW ? null : scratchKey;
   }
 
-  /** Visits the keys of up to {@code maxCount} due timers after that of {@link #peekDueKey}. */
-  void forEachLaterDueKey(long watermark, int maxCount, Consumer<EntryKey> action) {
+  /**
+   * Visits up to {@code maxCount} listed keys of a range of timestamps, and returns their count.
+   */
+  int forEachKey(long minTimestamp, long maxTimestamp, int maxCount, Consumer<EntryKey> action) {
     int count = 0;
-    for (TimerGroup group : groups.headMap(watermark, true).values()) {
+    for (TimerGroup group : groups.subMap(minTimestamp, true, maxTimestamp, true).values()) {
       for (int offset = group.readOffset; offset < group.keys.getLength(); count++) {
-        if (count > maxCount) return;
+        if (count == maxCount) return count;
         offset = readKey(group, offset);
-        if (count > 0) action.accept(scratchKey);
+        action.accept(scratchKey);
       }
     }
+    return count;
   }
 
   void loadTimers() {

@@ -61,6 +61,10 @@ final class TimerTree {
     return horizon != null && horizon.getTime() <= timestamp;
   }
 
+  boolean hasAllTimers() {
+    return horizon == null;
+  }
+
   long getHorizonTimestamp() {
     return horizon == null ? Long.MAX_VALUE : horizon.getTime();
   }
@@ -85,6 +89,12 @@ final class TimerTree {
     }
   }
 
+  /** Deletes a timer of the runs that precedes the horizon and has no row. */
+  void logTombstone(EntryKey key) {
+    tree.logTombstone(key);
+    maxLoggedTimestamp = Math.max(maxLoggedTimestamp, key.getTime());
+  }
+
   /**
    * Empties the log if it has only timers before {@code startTime}, as it does if they all fired. A
    * snapshot with that {@link Run#getStartTime} must follow.
@@ -99,14 +109,22 @@ final class TimerTree {
     return account.getTimerHeapBytes();
   }
 
-  /** Returns whether the later timers should be evicted, which needs all snapshots uploaded. */
-  boolean shouldEvict() {
-    long liveBytes = table.getLiveBytes();
-    long cleanBytes = liveBytes - table.getDirtyBytes();
+  boolean isBudgetFull() {
+    return account.shouldEvict(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns whether the later timers should be evicted, which needs all snapshots uploaded. The
+   * arguments are the sizes of the bulk timers.
+   */
+  boolean shouldEvict(long bulkBytes, long dirtyBulkBytes) {
+    long liveBytes = table.getLiveBytes() + bulkBytes;
+    long dirtyBytes = table.getDirtyBytes() + dirtyBulkBytes;
+    long cleanBytes = liveBytes - dirtyBytes;
     // The last load must stay until it has fired, even if it exceeds the share of a small store.
     return account.shouldEvict(cleanBytes)
         && cleanBytes > 2L * computeLoadBytes()
-        && table.getDirtyBytes() < liveBytes / 4 * 3
+        && dirtyBytes < liveBytes / 4 * 3
         && !tree.isUploading();
   }
 

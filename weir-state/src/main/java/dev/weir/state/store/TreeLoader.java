@@ -52,6 +52,7 @@ final class TreeLoader {
       List<Run> runs,
       HotTree keyTree,
       HotTree timerTree,
+      Timers timers,
       TableReader reader,
       SharedResources resources,
       BooleanSupplier exceedsMemory)
@@ -65,8 +66,8 @@ final class TreeLoader {
                 .toList());
     ReadAhead<List<OpenTable>> results =
         new ReadAhead<>(reads, loader.limitBytes, resources.restoreExecutor());
-    RestoreBatch keyBatch = new RestoreBatch(keyTree);
-    RestoreBatch timerBatch = new RestoreBatch(timerTree);
+    RestoreBatch keyBatch = new RestoreBatch(keyTree, _ -> false);
+    RestoreBatch timerBatch = new RestoreBatch(timerTree, timers::restoreEntry);
     for (int i = 0; i < reads.size(); i++) {
       for (OpenTable table : results.takeResult()) {
         RestoreBatch batch = table.treeId() == Run.KEY_TREE ? keyBatch : timerBatch;

@@ -52,7 +52,7 @@ final class WriteBatch {
     int writeCount = count;
     if (writeCount == 0) return;
     count = 0;
-    for (int i = 0; i < writeCount; i++) hashes[i] = keys[i].computeHash();
+    for (int i = 0; i < writeCount; i++) hashes[i] = keys[i].retainHash();
     table.prefetchSlots(hashes, addresses, writeCount);
     for (int i = 0; i < writeCount; i++) {
       int start = getValueStart(i);
@@ -60,6 +60,6 @@ final class WriteBatch {
           table.findRow(keys[i]), keys[i], values.getArray(), start, valueEnds[i] - start);
     }
     if (ValueBuffers.isOversized(values)) values = ValueBuffers.createBuffer();
-    if (table.hasGrown()) table.collectGarbage();
+    if (table.hasGrown()) table.collectDeadRows();
   }
 }

@@ -24,7 +24,7 @@ public final class EntryKey {
   private byte[] bytes = new byte[32];
   private int length;
 
-  /** The result of {@link #computeHash} if {@link #setHashedBytes} gave it, and otherwise 0. */
+  /** The result of {@link #computeHash} if it is known, and otherwise 0. */
   private long knownHash;
 
   public byte[] getBytes() {
@@ -119,6 +119,11 @@ public final class EntryKey {
     copyBytes(recordKey.bytes, 0, bytes, Long.BYTES, recordKey.length);
   }
 
+  /** Becomes the record key that {@link #setTimeKey} was given. */
+  public void setRecordKeyOfTime(EntryKey timeKey) {
+    setBytes(timeKey.bytes, Long.BYTES, timeKey.length - Long.BYTES);
+  }
+
   private void putBigEndianLong(long value) {
     LittleEndian.putLong(bytes, 0, Long.reverseBytes(value));
   }
@@ -156,6 +161,12 @@ public final class EntryKey {
     return length == Long.BYTES
         ? getLong(0)
         : knownHash != 0 ? knownHash : hashBytes(bytes, 0, length);
+  }
+
+  /** Returns {@link #computeHash}, and keeps it until the key changes. */
+  public long retainHash() {
+    knownHash = computeHash();
+    return knownHash;
   }
 
   /** Returns the {@link #computeHash} of an entry key that has more than 8 bytes. */
