@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
       HeadroomBenchmark.class,
       StormBenchmark.class,
       OrderBenchmark.class,
-      PathBenchmark.class
+      PathBenchmark.class,
+      ReadBenchmark.class
     },
     description = "Run a job, verify all of its output, and print the figures as one JSON line.")
 public final class MeterBenchmark {

@@ -1,0 +1,134 @@
+package dev.weir.benchmarks.meter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.client.internal.ReadRoutes;
+import dev.weir.state.KeyGroups;
+import dev.weir.tools.load.Fleet;
+import dev.weir.tools.verify.ReadChecker;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Reads random meters at a fixed rate. A read's latency counts from the time at which it was due,
+ * so a stall also delays the reads behind it.
+ */
+final class ReadLoad {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int THREAD_COUNT = 48;
+  private static final int CHECKED_READ_PERIOD = 500;
+  private static final int OK = 200;
+
+  /** A tenth of the reads goes to this many meters. */
+  private static final int HOT_METER_COUNT = 100;
+
+  /** What all phases of a run share. The imported history has no rows, so it ends at liveStart. */
+  record Target(
+      ReadRoutes routes, String token, Fleet fleet, Instant liveStart, ReadChecker checker) {}
+
+  private final Target target;
+  private final int rate;
+  private final Instant firstTime;
+  private final Instant lastTime;
+  private final boolean hasRange;
+  private final String pathPrefix;
+  private final Histogram latencyMicros = new ConcurrentHistogram(3);
+  private final Map<Integer, LongAdder> countsByStatus = new ConcurrentSkipListMap<>();
+  private final AtomicLong startedCount = new AtomicLong();
+  private final List<FutureTask<Boolean>> threads = new ArrayList<>();
+
+  /** Each read has the {@code windowCount} windows up to the first live one; 0 means no range. */
+  ReadLoad(Target target, int rate, int windowCount) {
+    this.target = target;
+    this.rate = rate;
+    hasRange = windowCount > 0;
+    lastTime = target.liveStart();
+    firstTime = lastTime.minus(PacedScenario.WINDOW.multipliedBy(windowCount)).plusMillis(1);
+    pathPrefix =
+        "/api/v1/jobs/meter/reads/meter?"
+            + (hasRange ? "from=%s&to=%s&".formatted(firstTime, lastTime) : "")
+            + "key=";
+  }
+
+  void startReads(Duration duration) {
+    long startNanos = System.nanoTime();
+    for (int index = 0; index < THREAD_COUNT && rate > 0; index++) {
+      SplittableRandom random = new SplittableRandom(startNanos + index);
+      threads.add(new FutureTask<>(() -> sendReads(startNanos, duration, random)));
+      Thread.ofPlatform().daemon().name("reads").start(threads.getLast());
+    }
+  }
+
+  private boolean sendReads(long startNanos, Duration duration, SplittableRandom random)
+      throws IOException {
+    Fleet fleet = target.fleet();
+    try (ReadConnections connections = new ReadConnections(target.token())) {
+      while (System.nanoTime() - startNanos < duration.toNanos()) {
+        long index = startedCount.getAndIncrement();
+        long dueNanos = startNanos + index * Duration.ofSeconds(1).toNanos() / rate;
+        long meterId =
+            fleet.computeMeterId(
+                random.nextInt(random.nextInt(10) == 0 ? HOT_METER_COUNT : fleet.meterCount()));
+        while (dueNanos - System.nanoTime() > 0)
+          LockSupport.parkNanos(dueNanos - System.nanoTime());
+        int status =
+            connections.sendRequest(
+                target.routes().findWorkerUrl(KeyGroups.hashLongKey(meterId)),
+                pathPrefix + meterId);
+        latencyMicros.recordValue((System.nanoTime() - dueNanos) / 1000);
+        LongAdder count = countsByStatus.computeIfAbsent(status, _ -> new LongAdder());
+        if (status != OK && count.sum() == 0)
+          System.out.println(status + " " + new String(connections.copyBody(), UTF_8));
+        count.increment();
+        if (status == OK && index % CHECKED_READ_PERIOD == 0)
+          recordAnswer(meterId, JSON.readTree(connections.copyBody()));
+      }
+    }
+    return true;
+  }
+
+  private void recordAnswer(long meterId, JsonNode answer) {
+    long firstLiveStart =
+        Math.floorDiv(lastTime.toEpochMilli(), PacedScenario.WINDOW.toMillis())
+            * PacedScenario.WINDOW.toMillis();
+    target
+        .checker()
+        .recordAnswer(
+            meterId,
+            answer.required("checkpoint").longValue(),
+            hasRange ? firstLiveStart : Long.MAX_VALUE,
+            lastTime.toEpochMilli(),
+            answer.required("value"));
+  }
+
+  /** Waits for the end of the reads, adds their figures, and returns the number of answers. */
+  long finishReads(Duration duration, Report report)
+      throws ExecutionException, InterruptedException {
+    for (FutureTask<Boolean> thread : threads) thread.get();
+    long answerCount = countsByStatus.getOrDefault(OK, new LongAdder()).sum();
+    if (rate == 0) return 0;
+    report
+        .addValue("answers_per_second", answerCount / duration.toSeconds())
+        .addValue("statuses", countsByStatus.toString())
+        .addValue("p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3)
+        .addValue("p99_ms", latencyMicros.getValueAtPercentile(99) / 1e3)
+        .addValue("p999_ms", latencyMicros.getValueAtPercentile(99.9) / 1e3)
+        .addValue("max_ms", latencyMicros.getMaxValue() / 1e3);
+    return answerCount;
+  }
+}
