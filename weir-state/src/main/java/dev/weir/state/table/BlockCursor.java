@@ -57,13 +57,21 @@ public final class BlockCursor {
     if (input.getPosition() == end) return false;
     int sharedLength = (int) input.readVarLong();
     int restLength = (int) input.readVarLong();
+    readValueHeader();
+    input.readBytes(key.resizeTo(sharedLength + restLength), sharedLength, restLength);
+    skipValue(input.getPosition());
+    return true;
+  }
+
+  private void readValueHeader() {
     long valueHeader = input.readVarLong();
     if ((valueHeader & 1) != 0) sequence = (int) input.readVarLong();
-    input.readBytes(key.resizeTo(sharedLength + restLength), sharedLength, restLength);
     valueLength = (int) (valueHeader >>> 1) - 1;
-    valueOffset = input.getPosition();
+  }
+
+  private void skipValue(int offset) {
+    valueOffset = offset;
     input.setPosition(Math.min(end, valueOffset + Math.max(0, valueLength)));
-    return true;
   }
 
   void advanceToLastEntry() {
@@ -97,10 +105,34 @@ public final class BlockCursor {
     return decompressed.length;
   }
 
-  /** Advances to the entry of {@code target}, and returns false if the block has none. */
+  /**
+   * From the start of a block, finds the value and the sequence number of {@code target}, or
+   * returns false. The block must be opened again before its keys are read.
+   *
+   * <p>It assembles no key. An entry that shares more with the previous key than {@code target}
+   * does is below {@code target} too, and any other differs from it only in its stored rest.
+   */
   boolean findEntry(EntryKey target) {
-    while (advanceEntry()) {
-      int order = key.compareKey(target);
+    byte[] targetBytes = target.getBytes();
+    int targetLength = target.getLength();
+    int matchedLength = 0;
+    while (input.getPosition() < end) {
+      int sharedLength = (int) input.readVarLong();
+      int restLength = (int) input.readVarLong();
+      readValueHeader();
+      int restOffset = input.getPosition();
+      skipValue(restOffset + restLength);
+      if (sharedLength > matchedLength) continue;
+      int keyLength = sharedLength + restLength;
+      int commonLength = Math.min(keyLength, targetLength);
+      int keyOffset = restOffset - sharedLength;
+      matchedLength = sharedLength;
+      while (matchedLength < commonLength
+          && bytes[keyOffset + matchedLength] == targetBytes[matchedLength]) matchedLength++;
+      int order =
+          matchedLength == commonLength
+              ? keyLength - targetLength
+              : Byte.compareUnsigned(bytes[keyOffset + matchedLength], targetBytes[matchedLength]);
       if (order >= 0) return order == 0;
     }
     return false;
