@@ -134,13 +134,13 @@ final class ReadBenchmark extends PacedScenario {
         new Report()
             .addValue("read_rate", phase.readRate())
             .addValue("windows", phase.windowCount());
-    ReadLoad reads = new ReadLoad(target, phase.readRate(), phase.windowCount());
+    ReadLoad reads = new ReadLoad(target, phase.readRate(), phase.windowCount(), duration);
     CpuSample startCpu = CpuSample.readSample(cluster.listProcesses());
-    reads.startReads(duration);
+    reads.startReads();
     List<LagMonitor.Sample> samples = new ArrayList<>();
     for (long endNanos = System.nanoTime() + duration.toNanos(); System.nanoTime() - endNanos < 0; )
       samples.add(monitor.takeSample());
-    var _ = reads.finishReads(duration, report);
+    reads.finishReads(report);
     double cpuSeconds =
         CpuSample.readSample(cluster.listProcesses()).subtractSample(startCpu).getSeconds();
     LagMonitor.Summary lag = LagMonitor.Summary.fromSamples(samples);

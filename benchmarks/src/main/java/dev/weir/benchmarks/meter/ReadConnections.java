@@ -12,10 +12,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
-/**
- * One thread's HTTP connections to the workers. The JDK's client costs several times the processor
- * time of a worker's answer, so it cannot load the workers from the cores that are left.
- */
+/** One thread's blocking HTTP connections, which take little of the machine from the workers. */
 final class ReadConnections implements AutoCloseable {
   private static final int TIMEOUT_MILLIS = 10_000;
   private static final String LENGTH_HEADER = "content-length: ";

@@ -12,17 +12,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import org.HdrHistogram.ConcurrentHistogram;
-import org.HdrHistogram.Histogram;
 
 /**
  * Reads random meters at a fixed rate. A read's latency counts from the time at which it was due,
@@ -47,13 +46,14 @@ final class ReadLoad {
   private final Instant lastTime;
   private final boolean hasRange;
   private final String pathPrefix;
-  private final Histogram latencyMicros = new ConcurrentHistogram(3);
+  private final int[] latencyMicros;
   private final Map<Integer, LongAdder> countsByStatus = new ConcurrentSkipListMap<>();
-  private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicInteger startedCount = new AtomicInteger();
   private final List<FutureTask<Boolean>> threads = new ArrayList<>();
 
   /** Each read has the {@code windowCount} windows up to the first live one; 0 means no range. */
-  ReadLoad(Target target, int rate, int windowCount) {
+  ReadLoad(Target target, int rate, int windowCount, Duration duration) {
+    latencyMicros = new int[Math.toIntExact(rate * duration.toSeconds())];
     this.target = target;
     this.rate = rate;
     hasRange = windowCount > 0;
@@ -65,21 +65,19 @@ final class ReadLoad {
             + "key=";
   }
 
-  void startReads(Duration duration) {
+  void startReads() {
     long startNanos = System.nanoTime();
     for (int index = 0; index < THREAD_COUNT && rate > 0; index++) {
       SplittableRandom random = new SplittableRandom(startNanos + index);
-      threads.add(new FutureTask<>(() -> sendReads(startNanos, duration, random)));
+      threads.add(new FutureTask<>(() -> sendReads(startNanos, random)));
       Thread.ofPlatform().daemon().name("reads").start(threads.getLast());
     }
   }
 
-  private boolean sendReads(long startNanos, Duration duration, SplittableRandom random)
-      throws IOException {
+  private boolean sendReads(long startNanos, SplittableRandom random) throws IOException {
     Fleet fleet = target.fleet();
     try (ReadConnections connections = new ReadConnections(target.token())) {
-      while (System.nanoTime() - startNanos < duration.toNanos()) {
-        long index = startedCount.getAndIncrement();
+      for (int index; (index = startedCount.getAndIncrement()) < latencyMicros.length; ) {
         long dueNanos = startNanos + index * Duration.ofSeconds(1).toNanos() / rate;
         long meterId =
             fleet.computeMeterId(
@@ -90,7 +88,7 @@ final class ReadLoad {
             connections.sendRequest(
                 target.routes().findWorkerUrl(KeyGroups.hashLongKey(meterId)),
                 pathPrefix + meterId);
-        latencyMicros.recordValue((System.nanoTime() - dueNanos) / 1000);
+        latencyMicros[index] = (int) ((System.nanoTime() - dueNanos) / 1000);
         LongAdder count = countsByStatus.computeIfAbsent(status, _ -> new LongAdder());
         if (status != OK && count.sum() == 0)
           System.out.println(status + " " + new String(connections.copyBody(), UTF_8));
@@ -116,19 +114,18 @@ final class ReadLoad {
             answer.required("value"));
   }
 
-  /** Waits for the end of the reads, adds their figures, and returns the number of answers. */
-  long finishReads(Duration duration, Report report)
-      throws ExecutionException, InterruptedException {
+  /** Waits for the end of the reads, and adds their figures. */
+  void finishReads(Report report) throws ExecutionException, InterruptedException {
     for (FutureTask<Boolean> thread : threads) thread.get();
     long answerCount = countsByStatus.getOrDefault(OK, new LongAdder()).sum();
-    if (rate == 0) return 0;
+    if (rate == 0) return;
+    int[] sorted = Arrays.stream(latencyMicros).sorted().toArray();
     report
-        .addValue("answers_per_second", answerCount / duration.toSeconds())
+        .addValue("answers", answerCount)
         .addValue("statuses", countsByStatus.toString())
-        .addValue("p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3)
-        .addValue("p99_ms", latencyMicros.getValueAtPercentile(99) / 1e3)
-        .addValue("p999_ms", latencyMicros.getValueAtPercentile(99.9) / 1e3)
-        .addValue("max_ms", latencyMicros.getMaxValue() / 1e3);
-    return answerCount;
+        .addValue("p50_ms", sorted[(int) (sorted.length * 0.5)] / 1e3)
+        .addValue("p99_ms", sorted[(int) (sorted.length * 0.99)] / 1e3)
+        .addValue("p999_ms", sorted[(int) (sorted.length * 0.999)] / 1e3)
+        .addValue("max_ms", sorted[sorted.length - 1] / 1e3);
   }
 }
