@@ -1,6 +1,11 @@
 package dev.weir.examples;
 
 import dev.weir.api.*;
+import dev.weir.api.Aggregates;
+import dev.weir.api.Connectors;
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import dev.weir.api.Pipeline;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.window.Windows;
 import java.time.Duration;
@@ -20,7 +25,7 @@ public final class PageViewJob implements Job {
 
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
-    var pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+    var pipeline = new Pipeline(Connectors.createSinks(arguments, "output"));
     var source = Connectors.createSource(arguments, "input", View.class);
     ToLongFunction<View> time = view -> view.time().toEpochMilli();
     var counts =

@@ -1,6 +1,15 @@
 package dev.weir.examples;
 
 import dev.weir.api.*;
+import dev.weir.api.BroadcastTable;
+import dev.weir.api.Connectors;
+import dev.weir.api.Job;
+import dev.weir.api.JobArguments;
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.KeyedTable;
+import dev.weir.api.OutputTag;
+import dev.weir.api.Pipeline;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import java.math.BigDecimal;
@@ -50,7 +59,7 @@ public final class RatingJob implements Job {
 
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
-    var pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+    var pipeline = new Pipeline(Connectors.createSinks(arguments, "output"));
     var contractSource =
         Connectors.createTableSource(
             arguments, "contracts", "meter_id", Long.class, Contract.class);

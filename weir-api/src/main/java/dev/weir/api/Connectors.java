@@ -2,14 +2,18 @@ package dev.weir.api;
 
 import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.KafkaOptions;
 import dev.weir.api.source.Source;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Creates the source or sink that a flag names, through the installed {@link ConnectorFactory}s.
@@ -84,6 +88,32 @@ public final class Connectors {
   public static Sink createSink(JobArguments arguments, String flagName) {
     String location = arguments.getRequiredSetting(flagName);
     return findFactory(flagName, location).createSink(location, arguments);
+  }
+
+  /**
+   * Returns the sinks of the flag {@code flagName}, usually {@code output}, and of the flags {@code
+   * flagName.STREAM}, which {@code --output STREAM=LOCATION} sets. Streams with equal locations
+   * share a sink.
+   */
+  public static Sinks createSinks(JobArguments arguments, String flagName) {
+    Map<String, Sink> sinksByLocation = new HashMap<>();
+    Map<String, Sink> sinksByStream = new HashMap<>();
+    Function<String, Sink> sinkFactory =
+        name ->
+            sinksByLocation.computeIfAbsent(
+                arguments.getRequiredSetting(name), _ -> createSink(arguments, name));
+    for (String stream : arguments.listSuffixes(flagName + "."))
+      sinksByStream.put(stream, sinkFactory.apply(flagName + "." + stream));
+    boolean hasDefault = arguments.findSetting(flagName).isPresent() || sinksByStream.isEmpty();
+    return new Sinks(
+        hasDefault ? sinkFactory.apply(flagName) : null,
+        sinksByStream,
+        arguments.getSetting(
+            "max-sink-backlog", Long.toString(Sinks.DEFAULT_MAX_BACKLOG), JobArguments::parseLong),
+        arguments.getSetting(
+            "max-combined-rows",
+            Long.toString(Sinks.DEFAULT_MAX_COMBINED_ROWS),
+            JobArguments::parseLong));
   }
 
   /**

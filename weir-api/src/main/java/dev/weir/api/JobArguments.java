@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -194,6 +195,15 @@ public final class JobArguments {
     return Optional.ofNullable(flags.get(name));
   }
 
+  /** Returns what follows {@code prefix} in the names of the given flags, sorted. */
+  List<String> listSuffixes(String prefix) {
+    return flags.keySet().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> name.substring(prefix.length()))
+        .sorted()
+        .toList();
+  }
+
   /** Returns the text of a setting that has no default. */
   public String getRequiredSetting(String name) {
     return findSetting(name)
@@ -243,7 +253,7 @@ public final class JobArguments {
     }
   }
 
-  private static Long parseLong(String text) {
+  static Long parseLong(String text) {
     if (!text.matches("-?\\d{1,18}"))
       throw new IllegalArgumentException("expected an integer of at most 18 digits");
     return Long.valueOf(text);

@@ -10,7 +10,9 @@ import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.internal.table.TableSchema;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
 import java.time.Duration;
@@ -33,7 +35,7 @@ import java.util.stream.Stream;
 public final class Pipeline {
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
 
-  private final Sink sink;
+  private final Sinks sinks;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
   private final Set<String> untimedSourceNames = new HashSet<>();
@@ -44,7 +46,12 @@ public final class Pipeline {
    * checkpoint.
    */
   public Pipeline(Sink sink) {
-    this.sink = sink;
+    this(new Sinks(sink));
+  }
+
+  /** Creates a pipeline whose output streams go to several sinks, which commit independently. */
+  public Pipeline(Sinks sinks) {
+    this.sinks = sinks;
   }
 
   /**
@@ -115,7 +122,7 @@ public final class Pipeline {
    * or if a source without event time would stop the timers of one with event time.
    */
   public JobGraph buildGraph() {
-    JobGraph graph = new JobGraph(List.copyOf(nodes), sink);
+    JobGraph graph = new JobGraph(List.copyOf(nodes), sinks);
     if (graph.getOutputSchemas().isEmpty()) {
       throw new ConfigurationException(
           "The pipeline has no output; call writeAppends or writeUpserts on a stream");
@@ -127,7 +134,17 @@ public final class Pipeline {
           }
         });
     checkEventTimes();
+    checkSinks(graph.getOutputSchemas().stream().map(OutputSchema::name).sorted().toList());
     return graph;
+  }
+
+  private void checkSinks(List<String> streamNames) {
+    for (String name : new TreeSet<>(sinks.sinksByStream().keySet())) {
+      if (!streamNames.contains(name))
+        throw new ConfigurationException(
+            "A sink is given for the stream %s, but the job's streams are %s. A relative path that contains '=' must start with ./"
+                .formatted(name, streamNames));
+    }
   }
 
   /**

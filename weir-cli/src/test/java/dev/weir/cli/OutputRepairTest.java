@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
@@ -14,6 +15,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
@@ -66,12 +68,17 @@ class OutputRepairTest {
 
       assertThatThrownBy(
               () ->
-                  OutputRepair.completeOutput(sink, STREAMS, createManifest("copy", part), objects))
+                  OutputRepair.completeOutput(
+                      new NamedSink("default", sink, STREAMS),
+                      createManifest("copy", part),
+                      objects))
           .isInstanceOf(JobHaltedException.class);
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThat(
                 OutputRepair.completeOutput(
-                    sink, STREAMS, createManifest("original", part), objects))
+                    new NamedSink("default", sink, STREAMS),
+                    createManifest("original", part),
+                    objects))
             .hasValueSatisfying(commit -> assertThat(commit.checkpoint()).isEqualTo(1));
       }
 
@@ -99,6 +106,9 @@ class OutputRepairTest {
     PartitionState partition =
         new PartitionState(new PartitionPosition(0, 1, false, ""), 0, 0, null, null);
     List<SourceSnapshot> sources = List.of(new SourceSnapshot("input", List.of(partition)));
-    return new CheckpointManifest("job", 1, checkpointId, null, sources, List.of(), List.of(part));
+    JobShape shape =
+        new JobShape(
+            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null);
+    return new CheckpointManifest("job", 1, checkpointId, shape, sources, List.of(), List.of(part));
   }
 }

@@ -1,7 +1,10 @@
 package dev.weir.tools;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.InputReader;
+import dev.weir.tools.io.RowStream;
+import dev.weir.tools.io.SinkOutput;
 import dev.weir.tools.io.ValueFormat;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.load.History;
@@ -12,8 +15,10 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -86,7 +91,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (digestFile != null) Files.deleteIfExists(digestFile);
     PrintWriter out = spec.commandLine().getOut();
     try {
-      out.println(runVerifier(createVerifier()));
+      out.println(verifySinks());
       return 0;
     } catch (VerificationException exception) {
       out.println("FAILED: " + exception.getMessage());
@@ -110,7 +115,47 @@ public final class VerifyCommand implements Callable<Integer> {
     var _ = ValueFormat.selectFormat(locations.input, inputFormat);
   }
 
-  private Verifier createVerifier() throws IOException {
+  private String verifySinks() throws IOException {
+    InputReader inputReader = openInput();
+    List<SinkOutput> sinks = locations.openOutputs();
+    if (sinks.size() == 1) {
+      String result = runVerifier(createVerifier(inputReader, sinks.getFirst(), null));
+      return digestFile == null ? result + checkReads(sinks) : result;
+    }
+    if (digestFile != null || !mergedDigestFiles.isEmpty())
+      throw new ConfigurationException(
+          "--digest and --merge take one --output location; run them for each sink");
+    List<String> lines = new ArrayList<>();
+    for (SinkOutput sink : sinks) {
+      String names =
+          sink.streams().stream().map(RowStream::getName).collect(Collectors.joining(","));
+      try {
+        lines.add(
+            runVerifier(createVerifier(inputReader, sink, findOrigin(sink, sinks)))
+                + " streams="
+                + names);
+      } catch (VerificationException exception) {
+        throw new VerificationException(
+            "the sink of %s: %s".formatted(names, exception.getMessage()));
+      }
+    }
+    return String.join("\n", lines) + checkReads(sinks);
+  }
+
+  /**
+   * Returns the commit record up to which another sink has had the streams of {@code sink}, or
+   * null.
+   */
+  private static @Nullable Commit findOrigin(SinkOutput sink, List<SinkOutput> sinks)
+      throws IOException {
+    List<Commit> candidates = new ArrayList<>();
+    for (SinkOutput other : sinks) {
+      if (!other.equals(sink)) other.findLastCommit(sink.streams()).ifPresent(candidates::add);
+    }
+    return candidates.stream().max(Comparator.comparingLong(Commit::checkpoint)).orElse(null);
+  }
+
+  private InputReader openInput() throws IOException {
     InputReader inputReader =
         InputReader.openInput(
             locations.input,
@@ -120,9 +165,15 @@ public final class VerifyCommand implements Callable<Integer> {
     if (inputReader.countPartitions() == 0)
       throw new ConfigurationException(
           "--input=%s does not exist or has no partition".formatted(locations.input));
+    return inputReader;
+  }
+
+  private Verifier createVerifier(InputReader inputReader, SinkOutput sink, @Nullable Commit origin)
+      throws IOException {
     return new Verifier(
         inputReader,
-        locations.openOutput(),
+        sink,
+        origin,
         rules.createRules(),
         historyUri == null ? null : History.parseUri(historyUri),
         parallelism.threadCount);
@@ -148,14 +199,14 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new VerificationException(
           "the published rows are exact, but the watermark of the last commit record trails its offsets; --allow-unpublished accepts that");
     }
-    return "OK commits=%d records=%d rows=%d%s"
-        .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount(), checkReads());
+    return "OK commits=%d records=%d rows=%d"
+        .formatted(summary.commitCount(), summary.recordCount(), summary.rowCount());
   }
 
-  private String checkReads() throws IOException {
+  private String checkReads(List<SinkOutput> sinks) throws IOException {
     if (readFile == null) return "";
     ReadChecker checker = new ReadChecker();
     checker.recordFile(readFile);
-    return " reads=" + checker.checkAnswers(locations.openOutput());
+    return " reads=" + checker.checkAnswers(sinks);
   }
 }

@@ -28,7 +28,7 @@ public final class NexmarkJob implements Job {
         new EventGenerator(
             partitionCount, readCount(arguments, "events-per-second", 100_000, 1_000_000_000));
     long eventCount = readCount(arguments, "events", 10_000_000, 1_000_000_000_000L);
-    Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+    Pipeline pipeline = new Pipeline(Connectors.createSinks(arguments, "output"));
     DataStream<Event> events =
         pipeline.readSource(
             "events",

@@ -34,7 +34,7 @@ public final class MeterJob implements Job {
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
     MeterParameters parameters = MeterParameters.parseArguments(arguments);
-    Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
+    Pipeline pipeline = new Pipeline(Connectors.createSinks(arguments, "output"));
 
     // A heartbeat is defined by its fields, whatever the name of its Avro record.
     KafkaOptions kafkaOptions = new KafkaOptions().withRecordSelection("fields");

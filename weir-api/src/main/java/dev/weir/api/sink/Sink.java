@@ -55,7 +55,7 @@ public interface Sink {
   /**
    * Returns the usual time between two commits. The engine publishes the checkpoints that are saved
    * meanwhile in one transaction, with the commit record of the last. It commits sooner at a stop,
-   * at the end of the input, and when the rows fill a transaction.
+   * at the end of the input, and at half of {@link Sinks#maxBacklog}.
    */
   default Duration getCommitInterval() {
     return Duration.ZERO;
@@ -91,6 +91,15 @@ public interface Sink {
 
   /** Creates an encoder for rows of {@code stream} that belong to {@code checkpoint}. */
   <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint);
+
+  /**
+   * Returns whether the encoders never refuse a value. A job that combines checkpoints encodes rows
+   * only at their publication. Unless this is true, it also encodes them as they are staged, so
+   * that no saved checkpoint has a row that cannot be published.
+   */
+  default boolean acceptsAllValues() {
+    return false;
+  }
 
   /** Opens a session. Once it returns, no transaction of an earlier session can commit. */
   SinkSession openSession(SessionContext context) throws IOException;

@@ -5,13 +5,20 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.node.TemporaryDirectory;
+import dev.weir.tools.io.RowStream;
+import dev.weir.tools.io.SinkOutput;
 import dev.weir.tools.io.VerificationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -48,9 +55,10 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--output-kind",
-      paramLabel = "KIND",
-      description = "kafka (default), directory, postgresql or iceberg.")
-  private OutputKind outputKind = OutputKind.KAFKA;
+      paramLabel = "[STREAM=]KIND",
+      description =
+          "kafka (default), directory, postgresql or iceberg. May be repeated, for a stream's own sink.")
+  private List<String> outputKinds = new ArrayList<>();
 
   @Option(
       names = "--check-command",
@@ -89,7 +97,7 @@ public final class ChaosCommand implements Callable<Integer> {
             Ranges.checkRange("--workers", workerCount, 2, 32),
             stateMemory,
             checkpointInterval,
-            outputKind,
+            parseOutputKinds(),
             checkCommand,
             Duration.ofSeconds(
                 Ranges.checkRange(
@@ -112,6 +120,27 @@ public final class ChaosCommand implements Callable<Integer> {
     hasFailed = false;
     System.out.println("PASSED: no row is wrong, lost or repeated, and no guarantee is broken.");
     return 0;
+  }
+
+  private SequencedMap<OutputKind, Set<RowStream>> parseOutputKinds() {
+    List<String> values = new ArrayList<>(outputKinds);
+    if (values.stream().allMatch(value -> value.contains("="))) values.add("kafka");
+    SequencedMap<OutputKind, Set<RowStream>> streamsByKind = new LinkedHashMap<>();
+    SinkOutput.parseLocations(values.stream().map(value -> value.toLowerCase(Locale.ROOT)).toList())
+        .forEach(
+            (name, streams) ->
+                streamsByKind.put(
+                    Stream.of(OutputKind.values())
+                        .filter(kind -> kind.name().equalsIgnoreCase(name))
+                        .findAny()
+                        .orElseThrow(
+                            () ->
+                                new CommandException(
+                                    ExitCode.USAGE,
+                                    "Invalid --output-kind=%s: expected kafka, directory, postgresql or iceberg"
+                                        .formatted(name))),
+                    streams));
+    return streamsByKind;
   }
 
   private void cleanUp(ChaosRun run, TemporaryDirectory directory) {

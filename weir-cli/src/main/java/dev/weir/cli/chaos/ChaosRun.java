@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,10 @@ final class ChaosRun implements AutoCloseable {
         "Starting 3 Kafka brokers, 3 ZooKeeper servers, MinIO, 2 coordinators and %d workers"
             .formatted(settings.workerCount()));
     ChaosCluster cluster =
-        new ChaosCluster(directory, REPLICA_COUNT, settings.outputKind().needsPostgres());
+        new ChaosCluster(
+            directory,
+            REPLICA_COUNT,
+            listOutputKinds().stream().anyMatch(OutputKind::needsPostgres));
     startedCluster = cluster;
     Map<String, FillableDisk> disks = mountDisks(cluster);
     cluster.startNodes(
@@ -66,7 +70,7 @@ final class ChaosRun implements AutoCloseable {
     // Three replicas of the input are most of the disk space; zstd nearly halves them.
     Files.writeString(getProducerConfigFile(), "compression.type=zstd\n");
     String input = cluster.getServers().getKafkaLocation("readings");
-    String output = settings.outputKind().getLocation(cluster, JOB);
+    String output = listOutputKinds().getFirst().getLocation(cluster, JOB);
     checkSuccess(cluster.runCommand(buildGenerateArguments(input, 0, 1)));
     List<String> submitArguments =
         new ArrayList<>(
@@ -74,39 +78,40 @@ final class ChaosRun implements AutoCloseable {
                 "submit",
                 JOB,
                 "--input=" + input,
-                "--output=" + output,
                 "--checkpoint-interval=" + settings.checkpointInterval().toMillis() + "ms"));
+    submitArguments.addAll(listOutputFlags(cluster));
     settings.jobFlags().forEach(flag -> submitArguments.add("--" + flag));
     checkSuccess(cluster.runClientCommand(submitArguments));
 
-    try (JobMonitor monitor =
-            new JobMonitor(cluster.connectMetadata(), JOB, createObserver(cluster));
+    List<OutputObserver> observers = new ArrayList<>();
+    for (OutputKind kind : listOutputKinds()) observers.add(createObserver(cluster, kind));
+    try (JobMonitor monitor = new JobMonitor(cluster.connectMetadata(), JOB, observers);
         ReadRecorder reads = startReads(cluster)) {
       monitor.startMonitoring();
       int zombieCount = runUnderFaults(cluster, monitor, disks, input);
       try (ApiClient client = cluster.connectClient(ChaosCluster.LEADER_TIMEOUT)) {
         client.stopJob(JOB);
       }
-      try (OutputObserver observer = createObserver(cluster)) {
-        printLine(
-            "The reader saw %d checkpoints of %d epochs: each was saved first, and none changed"
-                .formatted(
-                    monitor.checkRecording(observer).commits().size(),
-                    monitor.getJobRecord().epoch()));
+      for (OutputKind kind : listOutputKinds()) {
+        try (OutputObserver observer = createObserver(cluster, kind)) {
+          printLine(
+              "The reader saw %d checkpoints of %d epochs: each was saved first, and none changed"
+                  .formatted(
+                      monitor
+                          .checkRecording(listOutputKinds().indexOf(kind), observer)
+                          .commits()
+                          .size(),
+                      monitor.getJobRecord().epoch()));
+        }
       }
       checkStaleWrites(cluster, zombieCount);
       printLine(reads.stopReads());
     }
     cluster.stopNodes();
-    printLine(
-        "weir verify: "
-            + checkSuccess(
-                cluster.runCommand(
-                    List.of(
-                        "verify",
-                        "--input=" + input,
-                        "--output=" + output,
-                        "--reads=" + getReadFile()))));
+    List<String> verifyArguments =
+        new ArrayList<>(List.of("verify", "--input=" + input, "--reads=" + getReadFile()));
+    verifyArguments.addAll(listOutputFlags(cluster));
+    printLine("weir verify: " + checkSuccess(cluster.runCommand(verifyArguments)));
     runCheckCommand(input, output);
     if (skippedFaultCount > 0) {
       throw new VerificationException(
@@ -185,7 +190,7 @@ final class ChaosRun implements AutoCloseable {
 
   private Map<String, FillableDisk> mountDisks(ChaosCluster cluster) throws IOException {
     List<String> names = new ArrayList<>(List.of("worker-1", "worker-2"));
-    if (settings.outputKind() == OutputKind.DIRECTORY) names.add(OutputKind.DISK_NAME);
+    if (listOutputKinds().contains(OutputKind.DIRECTORY)) names.add(OutputKind.DISK_NAME);
     Map<String, FillableDisk> disks = new TreeMap<>();
     for (String name : names) {
       cluster.mountDisk(cluster.getDiskDirectory(name)).ifPresent(disk -> disks.put(name, disk));
@@ -214,8 +219,28 @@ final class ChaosRun implements AutoCloseable {
     return directory.resolve("producer.properties");
   }
 
-  private OutputObserver createObserver(ChaosCluster cluster) throws IOException {
-    return settings.outputKind().createObserver(cluster, JOB);
+  private List<OutputKind> listOutputKinds() {
+    return List.copyOf(settings.streamsByOutput().keySet());
+  }
+
+  private List<String> listOutputFlags(ChaosCluster cluster) {
+    List<String> flags = new ArrayList<>();
+    settings
+        .streamsByOutput()
+        .forEach(
+            (kind, streams) -> {
+              String location = kind.getLocation(cluster, JOB);
+              if (flags.isEmpty()) flags.add("--output=" + location);
+              else
+                streams.forEach(
+                    stream -> flags.add("--output=" + stream.getName() + "=" + location));
+            });
+    return flags;
+  }
+
+  private OutputObserver createObserver(ChaosCluster cluster, OutputKind kind) throws IOException {
+    return kind.createObserver(
+        cluster, JOB, Objects.requireNonNull(settings.streamsByOutput().get(kind)));
   }
 
   private static long countRecords(String input) throws IOException {

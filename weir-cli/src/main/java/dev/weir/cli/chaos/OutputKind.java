@@ -6,8 +6,10 @@ import dev.weir.cli.chaos.check.KafkaObserver;
 import dev.weir.cli.chaos.check.OutputObserver;
 import dev.weir.cli.chaos.check.PostgresObserver;
 import dev.weir.cli.chaos.cluster.ChaosCluster;
+import dev.weir.tools.io.RowStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** The sinks to which the job can write. */
 public enum OutputKind {
@@ -33,11 +35,12 @@ public enum OutputKind {
     return this == POSTGRESQL || this == ICEBERG;
   }
 
-  OutputObserver createObserver(ChaosCluster cluster, String jobName) throws IOException {
+  OutputObserver createObserver(ChaosCluster cluster, String jobName, Set<RowStream> streams)
+      throws IOException {
     return switch (this) {
-      case KAFKA -> new KafkaObserver(getLocation(cluster, jobName));
+      case KAFKA -> new KafkaObserver(getLocation(cluster, jobName), streams);
       case DIRECTORY -> new DirectoryObserver(Path.of(getLocation(cluster, jobName)));
-      case POSTGRESQL -> new PostgresObserver(cluster.getServers().getPostgres(), jobName);
+      case POSTGRESQL -> new PostgresObserver(cluster.getServers().getPostgres(), jobName, streams);
       case ICEBERG -> new IcebergObserver(getLocation(cluster, jobName));
     };
   }

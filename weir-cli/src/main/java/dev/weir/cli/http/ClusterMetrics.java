@@ -125,9 +125,34 @@ final class ClusterMetrics {
           recovery.durationMillis(),
           "The duration of the latest recovery");
     }
+    job.sinks()
+        .forEach(sink -> addSink(sink, job.state().isActive(), tags.and("sink", sink.name())));
     job.stages().forEach(stage -> addStage(stage, tags.and("stage", stage.name())));
     job.watermarks().forEach(watermark -> addWatermark(watermark, tags));
     if (!job.checkpoints().isEmpty()) addCheckpoint(job.checkpoints().getLast(), tags);
+  }
+
+  private void addSink(JobStatus.SinkStatus sink, boolean isActive, Tags tags) {
+    addGauge(
+        "sink_published_checkpoint",
+        tags,
+        (double) sink.publishedCheckpoint(),
+        "The sink's latest checkpoint");
+    addGauge(
+        "sink_backlog_ratio",
+        tags,
+        (double) sink.backlog() / (double) sink.maxBacklog(),
+        "The unpublished checkpoints, as a share of --max-sink-backlog");
+    addGauge(
+        "sink_failing",
+        tags,
+        sink.failure().isEmpty() ? 0 : 1,
+        "1 if the sink's latest publication failed");
+    addDuration(
+        "sink_commit_interval", tags, sink.commitIntervalMillis(), "The sink's own interval, or 0");
+    if (isActive)
+      addDuration(
+          "sink_lag", tags, sink.lagMillis(), "The age of the oldest input that the sink lacks");
   }
 
   private void addStage(StageStatus stage, Tags tags) {

@@ -5,14 +5,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** Parses the arguments that the command does not know into the job's flags. */
 public final class JobFlags {
+  private static final String OUTPUT_FLAG = "output";
+  private static final Pattern STREAM_OUTPUT_PATTERN =
+      Pattern.compile("([A-Za-z0-9][\\w-]*)=(.*)", Pattern.DOTALL);
+
   private JobFlags() {}
 
-  /** Accepts {@code --name value}, {@code --name=value}, and {@code --name} for {@code true}. */
+  /**
+   * Accepts {@code --name value}, {@code --name=value}, and {@code --name} for {@code true}. {@code
+   * --output STREAM=LOCATION} sets the flag {@code output.STREAM}.
+   */
   public static Map<String, String> parseFlags(List<String> arguments) {
     Map<String, String> flags = new TreeMap<>();
     for (int index = 0; index < arguments.size(); index++) {
@@ -28,8 +37,18 @@ public final class JobFlags {
       } else if (index + 1 < arguments.size() && !arguments.get(index + 1).startsWith("--")) {
         value = arguments.get(++index);
       }
-      if (flags.put(nameAndValue[0], value) != null) {
-        throw new ConfigurationException("--%s is given more than once".formatted(nameAndValue[0]));
+      String name = nameAndValue[0];
+      Matcher streamOutput = STREAM_OUTPUT_PATTERN.matcher(value);
+      if (name.equals(OUTPUT_FLAG) && streamOutput.matches()) {
+        name += "." + streamOutput.group(1);
+        value = streamOutput.group(2);
+      }
+      if (flags.put(name, value) != null) {
+        throw new ConfigurationException(
+            "--%s is given more than once".formatted(name)
+                + (name.equals(OUTPUT_FLAG)
+                    ? ". To give a stream its own sink, pass --output STREAM=LOCATION."
+                    : ""));
       }
     }
     return flags;

@@ -41,6 +41,7 @@ public final class JobOptions {
             --output=LOCATION                A directory, kafka://HOST:PORT/PREFIX,
                                                postgresql://USER@HOST/DATABASE or
                                                iceberg://NAMESPACE?catalog=CATALOG.
+            --output=STREAM=LOCATION         A stream's own sink. May be repeated.
             --bounded                        Stop at the present end of a topic.
       docs/meter-job.md lists the flags of the built-in job meter.""";
 

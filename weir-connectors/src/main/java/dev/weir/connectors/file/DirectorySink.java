@@ -88,6 +88,11 @@ public final class DirectorySink implements Sink {
   }
 
   @Override
+  public boolean acceptsAllValues() {
+    return format == ShardFormat.JSON_LINES;
+  }
+
+  @Override
   public SinkSession openSession(SessionContext context) throws IOException {
     SessionDirectory directory;
     try {

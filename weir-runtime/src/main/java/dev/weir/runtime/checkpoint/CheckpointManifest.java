@@ -1,7 +1,9 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.state.HashRange;
 import dev.weir.state.StateHandle;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     same numbers; null before version 3, and before a job's first checkpoint
  * @param replacedSources what versions have removed or relocated since the last checkpoint; only in
  *     a restore point, from version 5
+ * @param backlog the unpublished checkpoints that this one's save removes from the job's record,
+ *     oldest first. The manifest of the first may list earlier ones. From version 7.
  */
 public record CheckpointManifest(
     String jobId,
@@ -32,12 +36,40 @@ public record CheckpointManifest(
     List<SourceSnapshot> sources,
     List<OperatorSnapshot> operators,
     List<StagedPart> output,
-    List<ReplacedSource> replacedSources) {
+    List<ReplacedSource> replacedSources,
+    List<CheckpointRef> backlog) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
       new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public CheckpointManifest {
     replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
+    backlog = Objects.requireNonNullElse(backlog, List.of());
+  }
+
+  public CheckpointManifest(
+      String jobId,
+      long checkpoint,
+      @Nullable String checkpointId,
+      JobShape shape,
+      List<SourceSnapshot> sources,
+      List<OperatorSnapshot> operators,
+      List<StagedPart> output,
+      List<ReplacedSource> replacedSources) {
+    this(
+        jobId,
+        checkpoint,
+        checkpointId,
+        shape,
+        sources,
+        operators,
+        output,
+        replacedSources,
+        List.of());
+  }
+
+  public CheckpointManifest withBacklog(List<CheckpointRef> refs) {
+    return new CheckpointManifest(
+        jobId, checkpoint, checkpointId, shape, sources, operators, output, replacedSources, refs);
   }
 
   public CheckpointManifest(
@@ -108,8 +140,17 @@ public record CheckpointManifest(
               ? operator.withPendingKeys(List.of(HashRange.ALL))
               : operator);
     }
+    JobShape resolvedShape =
+        isNewOutput ? shape.withOutput(shape.getOutput().withScannedStreams(null)) : shape;
     return new CheckpointManifest(
-        jobId, checkpoint, checkpointId, shape, sources, resolved, output, replacedSources);
+        jobId, checkpoint, checkpointId, resolvedShape, sources, resolved, output, replacedSources);
+  }
+
+  private boolean isScanned(String sinkName) {
+    OutputShape outputShape = shape.getOutput();
+    return outputShape.findSink(sinkName).stream()
+        .flatMap(sink -> sink.streams().stream())
+        .anyMatch(outputShape::isScanned);
   }
 
   /** Returns this checkpoint with other positions and state, and without its output. */
@@ -131,7 +172,12 @@ public record CheckpointManifest(
     return new CheckpointRef(checkpoint, checkpointId, manifestObject, triggerEpochMillis);
   }
 
+  /** Returns the commit record for the default sink. */
   public CommitRecord createCommitRecord(long epoch) {
+    return createCommitRecord(epoch, Sinks.DEFAULT_NAME);
+  }
+
+  public CommitRecord createCommitRecord(long epoch, String sinkName) {
     Map<String, Long> offsets = new LinkedHashMap<>();
     Map<String, Long> startOffsets = new LinkedHashMap<>();
     List<ClockAdvance> advances = new ArrayList<>();
@@ -159,10 +205,10 @@ public record CheckpointManifest(
         offsets,
         startOffsets,
         finished,
-        jobId,
+        NamedSink.formatOwnerId(jobId, sinkName),
         checkpointId,
         epoch,
-        predatesScans ? null : !hasPendingKeys(),
+        predatesScans ? null : !(hasPendingKeys() && isScanned(sinkName)),
         predatesScans || isInfinite ? null : watermark,
         advances);
   }

@@ -50,7 +50,7 @@ public record JobRecord(
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
           "job",
-          4,
+          5,
           JobRecord.class,
           MetadataStore.MAX_VALUE_BYTES / 10 * 9,
           new JobRecordMigration());
@@ -203,13 +203,14 @@ public record JobRecord(
         : copyRecord(copy -> copy.requests = requests.withOutcome(requestId, outcome));
   }
 
-  /** The publication of the savepoint with which the job ends completes a pending stop. */
-  public JobRecord withPublished(CheckpointRef checkpoint) {
-    JobRecord published = withCheckpoints(checkpoints.withPublished(checkpoint));
+  /** The last publication of the savepoint with which the job ends completes a pending stop. */
+  public JobRecord withPublished(CheckpointLog newCheckpoints) {
+    JobRecord published = withCheckpoints(newCheckpoints);
+    long checkpoint = newCheckpoints.getPublishedNumber();
     return spec.isPending(JobSpec.Action.STOP)
             && !published.needsAttempt()
-            && checkpoints.findSavepoint(checkpoint.checkpoint()).isPresent()
-        ? published.withOutcome(JobSpec.Outcome.createApplied(checkpoint.checkpoint()))
+            && checkpoints.findSavepoint(checkpoint).isPresent()
+        ? published.withOutcome(JobSpec.Outcome.createApplied(checkpoint))
         : published;
   }
 

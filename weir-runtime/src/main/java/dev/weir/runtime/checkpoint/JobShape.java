@@ -2,13 +2,16 @@ package dev.weir.runtime.checkpoint;
 
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Partitioning;
+import dev.weir.api.sink.Shard;
 import dev.weir.state.StoredSchemas;
 import dev.weir.state.snapshot.StateDescriptor;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  *     input's saved options; null before manifest version 5
  * @param graph one line for each node, sorted; null before manifest version 5
  * @param streamKeys by output stream, if it has or had a key; null before manifest version 5
- * @param sinkType the class of the sink, which determines the format of staged chunks
+ * @param sinkType the class of the first sink, which may determine the format of staged chunks
  * @param streamColumns by output stream; a staged row may identify its values only by index
  * @param shardCounts by output stream
  * @param clockJumpDecisions those with which the input was read; null before manifest version 5
+ * @param output null before manifest version 7, and in an import
  */
 public record JobShape(
     String jobType,
@@ -34,8 +38,45 @@ public record JobShape(
     Map<String, List<String>> streamColumns,
     @Nullable Map<String, StreamKey> streamKeys,
     Map<String, Integer> shardCounts,
-    @Nullable Map<String, Boolean> clockJumpDecisions) {
+    @Nullable Map<String, Boolean> clockJumpDecisions,
+    @Nullable OutputShape output) {
+  public OutputShape getOutput() {
+    return output == null ? OutputShape.createSingle(streamColumns.keySet()) : output;
+  }
+
+  public boolean isUpsert(String stream) {
+    StreamKey key = streamKeys == null ? null : streamKeys.get(stream);
+    return key != null && key.isUpsert() && !key.isRemoved();
+  }
+
+  /** Returns how many consecutive staged shards of {@code stream} form one shard of its sink. */
+  public int countShardSplits(String stream) {
+    return output != null && output.combinesCheckpoints() && isUpsert(stream)
+        ? Math.ceilDiv(
+            output.minUpsertShardCount(), Objects.requireNonNull(shardCounts.get(stream)))
+        : 1;
+  }
+
+  public Map<String, Integer> computeStagedShardCounts() {
+    Map<String, Integer> counts = new TreeMap<>(shardCounts);
+    counts.replaceAll((stream, count) -> count * countShardSplits(stream));
+    return counts;
+  }
+
+  /** Returns the sink's shard that has the rows of {@code staged}. */
+  public Shard getSinkShard(Shard staged) {
+    return new Shard(staged.stream(), staged.index() / countShardSplits(staged.stream()));
+  }
+
   public JobShape withShardCounts(Map<String, Integer> newShardCounts) {
+    return copyShape(newShardCounts, output);
+  }
+
+  public JobShape withOutput(OutputShape newOutput) {
+    return copyShape(shardCounts, newOutput);
+  }
+
+  private JobShape copyShape(Map<String, Integer> newShardCounts, @Nullable OutputShape newOutput) {
     return new JobShape(
         jobType,
         parameters,
@@ -46,7 +87,8 @@ public record JobShape(
         streamColumns,
         streamKeys,
         newShardCounts,
-        clockJumpDecisions);
+        clockJumpDecisions,
+        newOutput);
   }
 
   /**

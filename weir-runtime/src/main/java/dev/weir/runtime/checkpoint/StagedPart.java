@@ -8,6 +8,10 @@ import dev.weir.api.sink.Shard;
  */
 public record StagedPart(
     Shard shard, String object, int offset, int length, int checksum, long rowCount) {
+  public StagedPart withShard(Shard newShard) {
+    return new StagedPart(newShard, object, offset, length, checksum, rowCount);
+  }
+
   public StagedPart withObject(String name) {
     return new StagedPart(shard, name, offset, length, checksum, rowCount);
   }

@@ -29,10 +29,11 @@ import org.jspecify.annotations.Nullable;
  * <em>candidates</em>: names that were written, released or listed. One thread uses it at a time.
  *
  * <p>Invariant: garbage is named for a checkpoint up to the published one of some durable record,
- * and neither that checkpoint nor a savepoint references it. By {@link ObjectNames} that holds
- * however old the record is. It also holds for a copy of the record, which may save other
- * checkpoints, but cannot publish them in the same output. A copy whose job does not run is checked
- * by {@link ObjectAudit#findLaterManifest}.
+ * and neither that checkpoint nor a savepoint references it. If it may hold staged output, all of
+ * that record's sinks have published its checkpoint. By {@link ObjectNames} that holds however old
+ * the record is. It also holds for a copy of the record, which may save other checkpoints, but
+ * cannot publish them in the same output. A copy whose job does not run is checked by {@link
+ * ObjectAudit#findLaterManifest}.
  */
 public final class GarbageFinder {
   private final ObjectStore objects;
@@ -46,6 +47,9 @@ public final class GarbageFinder {
 
   /** The written names of checkpoints after {@link #applied}, such as those of spilled state. */
   private final Set<String> earlyWrittenNames = new HashSet<>();
+
+  /** The names that are no candidates until all sinks have their checkpoints. */
+  private final NavigableSet<String> backlogNames = new TreeSet<>();
 
   private final SavepointReferences savepoints;
   private @Nullable SavedChanges applied;
@@ -130,6 +134,9 @@ public final class GarbageFinder {
               && Stream.concat(publishedNames.stream(), savepointNames.stream())
                   .noneMatch(ObjectNames::isSharedName);
     }
+    long completed = log.getCompletedNumber();
+    while (!backlogNames.isEmpty() && !isInBacklog(backlogNames.first(), completed))
+      candidates.add(backlogNames.removeFirst());
     List<String> dueNames =
         candidates.stream()
             .filter(name -> ObjectNames.parseCheckpoint(name).orElse(-1) > unreadLimit)
@@ -139,11 +146,20 @@ public final class GarbageFinder {
                         <= log.getPublishedNumber())
             .toList();
     dueNames.forEach(candidates::remove);
+    dueNames.stream().filter(name -> isInBacklog(name, completed)).forEach(backlogNames::add);
     return dueNames.stream()
+        .filter(name -> !backlogNames.contains(name))
         .filter(name -> !name.equals(published.manifestObject()))
         .filter(name -> !UploadNames.containsAnyTry(publishedNames, name))
         .filter(name -> !UploadNames.containsAnyTry(savepointNames, name))
         .toList();
+  }
+
+  private static boolean isInBacklog(String name, long completedCheckpoint) {
+    return ObjectNames.parseCheckpoint(name).orElseThrow() > completedCheckpoint
+        && (ObjectNames.isManifestName(name)
+            || name.contains("-bundle-")
+            || name.contains("-spilled-"));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.weir.runtime.control;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -10,8 +11,9 @@ import java.util.TreeMap;
  * @param message one sentence on what holds the job up, or why it ended
  * @param isDegraded whether a running job is unhealthy, for the reason in {@code message}
  * @param latestCheckpoint the latest saved checkpoint, or 0
- * @param lagMillis the age of the oldest unpublished input, and at least the time since the trigger
- *     of the latest published checkpoint
+ * @param publishedCheckpoint the latest checkpoint that any sink has published, or 0
+ * @param lagMillis for that sink, the age of the oldest unpublished input, and at least the time
+ *     since the trigger of the latest published checkpoint
  * @param lags the lag after each recent publication
  * @param watermark the job watermark at the latest saved checkpoint
  * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
@@ -34,6 +36,7 @@ public record JobStatus(
     long consumedOffsetCount,
     Map<String, Long> savedRowCounts,
     List<Long> savepoints,
+    List<SinkStatus> sinks,
     List<StageStatus> stages,
     List<WatermarkStatus> watermarks,
     List<CheckpointStatus> checkpoints,
@@ -41,6 +44,10 @@ public record JobStatus(
     List<RecoveryStatus> recoveries,
     List<HaltStatus> halts,
     String garbageCollectionFailure) {
+  public JobStatus {
+    sinks = Objects.requireNonNullElse(sinks, List.of());
+  }
+
   /**
    * Returns the status of a job whose record the leader cannot load. Only its name, state and
    * message are known; the settings are the lowest valid ones, and all else is empty.
@@ -67,8 +74,28 @@ public record JobStatus(
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         "");
   }
+
+  /**
+   * One sink.
+   *
+   * @param backlog how many checkpoint numbers it is behind
+   * @param maxBacklog the backlog at which the job stops its intake
+   * @param lagMillis the job's lag, plus the time by which this sink's checkpoint is older
+   * @param failure why its latest publication has failed, or empty
+   */
+  public record SinkStatus(
+      String name,
+      String location,
+      List<String> streams,
+      long publishedCheckpoint,
+      long backlog,
+      long maxBacklog,
+      long lagMillis,
+      long commitIntervalMillis,
+      String failure) {}
 
   /**
    * All tasks of one source or keyed function. Rates cover the last 10 s, and fractions the last

@@ -29,6 +29,9 @@ public final class RecordPosition {
   /** True in a read-only checkpoint callback, whose barrier was sent already. */
   public boolean isBehindBarrier;
 
+  /** True in {@link dev.weir.api.KeyedFunction#processSavedKey}. */
+  public boolean isInSavedKey;
+
   /** The number of checkpoint callbacks that the task has begun. */
   public long callbackCount;
 

@@ -3,15 +3,31 @@ package dev.weir.runtime.migration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.weir.api.sink.Sinks;
 
 /**
- * Converts job records of versions 1 to 3, which have no spec. Version 1 has no {@code shares}.
- * Version 3 has {@code requestIds}, whose entries are {@code ID}, {@code refused:ID}, {@code
- * withdrawn:ID} or {@code stop:ID:SAVEPOINT}.
+ * Converts job records of versions 1 to 4, which have one sink. Versions 1 to 3 have no spec.
+ * Version 1 has no {@code shares}. Version 3 has {@code requestIds}, whose entries are {@code ID},
+ * {@code refused:ID}, {@code withdrawn:ID} or {@code stop:ID:SAVEPOINT}.
  */
 public final class JobRecordMigration implements Migration {
   @Override
   public void migrateDocument(ObjectNode record, int storedVersion) {
+    if (storedVersion < 4) addSpec(record);
+    if (storedVersion < 5) addSink(record.withObjectProperty("checkpoints"));
+  }
+
+  private static void addSink(ObjectNode log) {
+    ObjectNode sinks = log.putObject("sinks");
+    JsonNode next = log.path("unpublished").get(0);
+    if (next == null && !log.hasNonNull("published")) return;
+    ObjectNode position = sinks.putObject(Sinks.DEFAULT_NAME);
+    position.set("published", log.get("published"));
+    position.put("firstUnpublished", next == null ? 0 : next.path("checkpoint").asLong());
+    position.set("next", next);
+  }
+
+  private static void addSpec(ObjectNode record) {
     record.withArrayProperty("shares");
     // Such a stop is complete only when its savepoint is published.
     boolean isStopping =

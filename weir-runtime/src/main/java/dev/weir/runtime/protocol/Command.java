@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.checkpoint.StartPoint;
@@ -85,7 +86,8 @@ public sealed interface Command {
 
   /**
    * Checks that the worker reaches all servers of a job. Only a success is reported. {@code
-   * sources} is empty if the leader has not read the manifest.
+   * sources} is empty if the leader has not read the manifest. The sinks of {@code skippedStreams}
+   * are down for several workers, and are not asked.
    */
   record Probe(
       String jobId,
@@ -93,6 +95,7 @@ public sealed interface Command {
       String definitionObject,
       List<SourceSnapshot> sources,
       Placement placement,
+      List<String> skippedStreams,
       long roundNumber)
       implements Command {}
 
@@ -223,7 +226,7 @@ public sealed interface Command {
   record EndTableLoad(AttemptId attempt, long checkpoint, Map<String, RereadHistory> generations)
       implements AttemptCommand {}
 
-  /** Has the primary open its sink session, because no earlier attempt is meant to publish. */
+  /** Has each primary open its sink session, because no earlier attempt is meant to publish. */
   record OpenSink(AttemptId attempt) implements AttemptCommand {}
 
   /** Checks that the output is not ahead of {@code checkpoints}. */
@@ -254,27 +257,56 @@ public sealed interface Command {
   record CheckInput(AttemptId attempt, List<SourceSnapshot> sources, long requestNanos)
       implements AttemptCommand {}
 
+  /** A step of one try to publish to one sink. {@code tryNumber} increases with each try. */
+  sealed interface PublicationCommand extends AttemptCommand {
+    String sink();
+
+    long tryNumber();
+  }
+
   /**
-   * Begins the sink transaction of the checkpoint that follows the published one of {@code
-   * checkpoints}. {@code tryNumber} increases with each such command.
+   * Stores the last row of each upsert key in {@code parts}, which are in the order of their
+   * checkpoints, as output of {@code checkpoint}.
+   */
+  record CombineShards(
+      AttemptId attempt, String sink, long tryNumber, long checkpoint, List<StagedPart> parts)
+      implements PublicationCommand {}
+
+  /**
+   * Begins the transaction that follows the published checkpoint of {@code position}.
+   *
+   * @param mayBeCommitted whether a commit of it may have been tried, in any attempt
    */
   record BeginPublication(
       AttemptId attempt,
+      String sink,
       long tryNumber,
       CommitRecord commit,
-      CheckpointLog checkpoints,
+      SinkPosition position,
       List<ShardRows> shards,
+      boolean mayBeCommitted,
       boolean isInputFinished)
-      implements AttemptCommand {}
+      implements PublicationCommand {}
 
-  /** Writes whole shards. Without {@code sharedHandle} the receiver is the primary. */
+  /**
+   * Writes whole shards. Without {@code sharedHandle} the receiver is the primary.
+   *
+   * @param encodedCheckpoint the checkpoint for which the writer encodes the rows, or null if they
+   *     are staged in the sink's format
+   */
   @SuppressWarnings("ArrayRecordComponent")
   record WriteShards(
-      AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, List<StagedPart> parts)
-      implements AttemptCommand {}
+      AttemptId attempt,
+      String sink,
+      long tryNumber,
+      byte @Nullable [] sharedHandle,
+      @Nullable Long encodedCheckpoint,
+      List<StagedPart> parts)
+      implements PublicationCommand {}
 
   /** Commits the transaction, after all of its shards were written. */
-  record CommitPublication(AttemptId attempt, long tryNumber) implements AttemptCommand {}
+  record CommitPublication(AttemptId attempt, String sink, long tryNumber)
+      implements PublicationCommand {}
 
   /** The number of a checkpoint's rows in one shard. */
   record ShardRows(Shard shard, long rowCount) {}

@@ -77,8 +77,12 @@ public sealed interface Report {
    */
   record SubscribeReads(String jobName, long subscriptionId, long renewalNanos) implements Report {}
 
-  /** Accepts a {@link Command.Prepare}. */
-  record Prepared(String requestId, CheckpointRef restorePoint) implements Report {}
+  /**
+   * Accepts a {@link Command.Prepare}. The new version cannot publish the staged rows of {@code
+   * changedSinks}.
+   */
+  record Prepared(String requestId, CheckpointRef restorePoint, List<String> changedSinks)
+      implements Report {}
 
   /** Refuses a {@link Command.Prepare}. */
   record PrepareFailed(String requestId, Failure failure, boolean isOutage) implements Report {}
@@ -185,8 +189,14 @@ public sealed interface Report {
 
   /** A step of one try to publish a checkpoint. */
   sealed interface PublicationReport extends AttemptReport {
+    String sink();
+
     long tryNumber();
   }
+
+  /** The result of a {@link Command.CombineShards} is stored as {@code parts}. */
+  record ShardsCombined(AttemptId attempt, String sink, long tryNumber, List<StagedPart> parts)
+      implements PublicationReport {}
 
   /**
    * The transaction is open. With {@code sharedHandle}, other workers can write to it.
@@ -195,7 +205,11 @@ public sealed interface Report {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record PublicationBegun(
-      AttemptId attempt, long tryNumber, byte @Nullable [] sharedHandle, long timeoutMillis)
+      AttemptId attempt,
+      String sink,
+      long tryNumber,
+      byte @Nullable [] sharedHandle,
+      long timeoutMillis)
       implements PublicationReport {}
 
   /**
@@ -203,11 +217,11 @@ public sealed interface Report {
    *
    * @param slowServer the server for which the write has mostly waited, or null
    */
-  record ShardsWritten(AttemptId attempt, long tryNumber, @Nullable String slowServer)
+  record ShardsWritten(AttemptId attempt, String sink, long tryNumber, @Nullable String slowServer)
       implements PublicationReport {}
 
   /** The sink has the checkpoint, from this try or an earlier one. */
-  record Published(AttemptId attempt, long tryNumber) implements PublicationReport {}
+  record Published(AttemptId attempt, String sink, long tryNumber) implements PublicationReport {}
 
   /**
    * The try has failed, with an unknown outcome.
@@ -215,6 +229,6 @@ public sealed interface Report {
    * @param isEpochRefused whether the sink has refused a session to the job's current epoch
    */
   record PublicationFailed(
-      AttemptId attempt, long tryNumber, Failure failure, boolean isEpochRefused)
+      AttemptId attempt, String sink, long tryNumber, Failure failure, boolean isEpochRefused)
       implements PublicationReport {}
 }

@@ -1,11 +1,13 @@
 package dev.weir.runtime.publish;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.Objects;
@@ -13,7 +15,7 @@ import java.util.Optional;
 
 /**
  * Checks that an output and a job's state belong together: the output's last commit must be exactly
- * the last published checkpoint or the one after it.
+ * the last published checkpoint or the end of its next transaction.
  */
 public final class OutputCheck {
   private OutputCheck() {}
@@ -22,13 +24,14 @@ public final class OutputCheck {
    * Detects a metadata store that has lost writes, or that is a copy of another. An output that
    * appears to be behind passes, because a read that fences no writer may be stale. Blocks.
    *
-   * @throws JobHaltedException if the output has a commit that {@code log} does not account for
+   * @throws JobHaltedException if the output has a commit that {@code position} does not account
+   *     for
    */
-  public static Optional<CommitRecord> checkNotAhead(Sink sink, String jobId, CheckpointLog log)
+  public static Optional<CommitRecord> checkNotAhead(Sink sink, String jobId, SinkPosition position)
       throws IOException {
     Optional<CommitRecord> lastCommit = sink.readLastCommit();
-    if (lastCommit.isPresent() && lastCommit.get().checkpoint() >= log.getPublishedNumber()) {
-      checkLastCommit(sink, lastCommit, jobId, log);
+    if (lastCommit.isPresent() && lastCommit.get().checkpoint() >= position.getPublishedNumber()) {
+      checkLastCommit(sink, lastCommit, jobId, position);
     }
     return lastCommit;
   }
@@ -39,9 +42,9 @@ public final class OutputCheck {
    * @throws JobHaltedException if the output has another job's commit, or any other checkpoint
    */
   public static long checkLastCommit(
-      Sink sink, Optional<CommitRecord> lastCommit, String jobId, CheckpointLog log) {
+      Sink sink, Optional<CommitRecord> lastCommit, String jobId, SinkPosition position) {
     String output = sink.describeLocation();
-    long published = log.getPublishedNumber();
+    long published = position.getPublishedNumber();
     if (lastCommit.isEmpty()) {
       if (published == 0) return 0;
       throw createBehindFailure(output, "no commit record", published);
@@ -55,7 +58,8 @@ public final class OutputCheck {
     if (commit.checkpoint() < published)
       throw createBehindFailure(output, "checkpoint " + commit.checkpoint(), published);
     CheckpointRef expected =
-        log.findOutputEnd(commit.checkpoint())
+        position
+            .findOutputEnd(commit.checkpoint())
             .orElseThrow(
                 () ->
                     new JobHaltedException(
@@ -77,18 +81,21 @@ public final class OutputCheck {
    * @param objects the store below the job's prefix
    */
   public static void checkOffsets(
-      Sink sink, Optional<CommitRecord> lastCommit, ObjectStore objects, CheckpointLog log)
+      NamedSink sink, Optional<CommitRecord> lastCommit, ObjectStore objects, CheckpointLog log)
       throws IOException {
     CommitRecord commit = lastCommit.filter(last -> last.checkpointId() == null).orElse(null);
-    CheckpointRef ref = commit == null ? null : log.findOutputEnd(commit.checkpoint()).orElse(null);
-    if (commit == null || ref == null) return;
+    // The store keeps no manifest that all sinks have, but for the latest.
+    if (commit == null || commit.checkpoint() < log.getPublishedNumber()) return;
+    CheckpointRef ref =
+        log.getPosition(sink.name()).findOutputEnd(commit.checkpoint()).orElse(null);
+    if (ref == null) return;
     CheckpointManifest manifest =
         CheckpointManifest.FORMAT.readDocument(objects, ref.manifestObject());
     if (hasSameOffsets(commit, manifest)) return;
     throw new JobHaltedException(
         "The output %s was written by a copy of this state: its checkpoint %d has the offsets %s, expected %s. Continue with that copy, or use a new output and state."
             .formatted(
-                sink.describeLocation(),
+                sink.sink().describeLocation(),
                 commit.checkpoint(),
                 commit.offsets(),
                 manifest.createCommitRecord(commit.epoch()).offsets()));

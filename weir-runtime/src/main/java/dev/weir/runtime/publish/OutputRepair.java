@@ -1,6 +1,7 @@
 package dev.weir.runtime.publish;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.SessionContext;
@@ -52,17 +53,21 @@ public final class OutputRepair {
 
   /**
    * Returns {@link Sink#readFinalCommit} for {@code manifest}'s job. If the sink has exposed only a
-   * part of that manifest's checkpoint, it first publishes the rest from {@code objects}. Blocks.
+   * part of that manifest's checkpoint, it first publishes the rest from {@code objects}, unless
+   * the job combines checkpoints: only its lost record knew their range. Blocks.
    */
   public static Optional<CommitRecord> completeOutput(
-      Sink sink, List<OutputSchema<?>> streams, CheckpointManifest manifest, ObjectStore objects)
-      throws IOException {
+      NamedSink output, CheckpointManifest manifest, ObjectStore objects) throws IOException {
+    Sink sink = output.sink();
+    List<OutputSchema<?>> streams = output.streams();
+    String ownerId = output.getOwnerId(manifest.jobId());
     try {
-      return sink.readFinalCommit(manifest.jobId(), streams);
+      return sink.readFinalCommit(ownerId, streams);
     } catch (JobHaltedException incomplete) {
+      if (manifest.shape().getOutput().combinesCheckpoints()) throw incomplete;
       CommitRecord last =
           sink.readLastCommit()
-              .filter(commit -> commit.jobId().equals(manifest.jobId()))
+              .filter(commit -> commit.jobId().equals(ownerId))
               .filter(commit -> commit.checkpoint() == manifest.checkpoint())
               .filter(commit -> Objects.equals(commit.checkpointId(), manifest.checkpointId()))
               .filter(commit -> OutputCheck.hasSameOffsets(commit, manifest))
@@ -72,7 +77,7 @@ public final class OutputRepair {
           publishRows(session, last, manifest.output(), objects);
         }
       }
-      return sink.readFinalCommit(manifest.jobId(), streams);
+      return sink.readFinalCommit(ownerId, streams);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.runtime.publish;
 
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Sends a worker's staged parts to the workers that will write their shards, while the checkpoint
@@ -29,15 +30,18 @@ public final class OutputSender implements StagedOutput.PackListener {
 
   private final Command.Deploy deployment;
   private final ShardAssignment assignment;
-  private final BooleanSupplier hasSharedTransactions;
+  private final Predicate<String> hasSharedTransactions;
   private final BiConsumer<String, List<ByteBuffer>> transport;
   private long checkpoint;
   private long sentBytes;
 
-  /** {@code transport} takes a worker's instance id and a message. */
+  /**
+   * {@code hasSharedTransactions} takes a stream's name. {@code transport} takes a worker's
+   * instance id and a message.
+   */
   public OutputSender(
       Command.Deploy deployment,
-      BooleanSupplier hasSharedTransactions,
+      Predicate<String> hasSharedTransactions,
       BiConsumer<String, List<ByteBuffer>> transport) {
     this.deployment = deployment;
     assignment = new ShardAssignment(deployment.placement(), deployment.shardCounts());
@@ -48,12 +52,19 @@ public final class OutputSender implements StagedOutput.PackListener {
   @Override
   public void handlePacked(String firstName, byte[] bytes, List<StagedPart> parts) {
     Placement placement = deployment.placement();
-    boolean isShared = hasSharedTransactions.getAsBoolean();
+    OutputShape output = deployment.shape().getOutput();
     long objectCheckpoint = ObjectNames.parseCheckpoint(firstName).orElseThrow();
     SortedMap<Integer, List<StagedPart>> partsByWriter = new TreeMap<>();
     for (StagedPart part : parts) {
-      int shardCount = Objects.requireNonNull(deployment.shardCounts().get(part.shard().stream()));
-      int writerIndex = isShared ? assignment.getWriter(part.shard()) : 0;
+      String stream = part.shard().stream();
+      OutputShape.SinkShape sink = output.findSinkOfStream(stream).orElseThrow();
+      if (sink.commitIntervalMillis() > 0) continue;
+      boolean isShared = hasSharedTransactions.test(stream);
+      int shardCount = Objects.requireNonNull(deployment.shardCounts().get(stream));
+      int writerIndex =
+          isShared
+              ? assignment.getWriter(deployment.shape().getSinkShard(part.shard()))
+              : output.getFirstPrimary(sink.name(), placement.workers().size());
       if (writerIndex != deployment.workerIndex()
           && reserveBytes(objectCheckpoint, part.length(), isShared ? shardCount : 1)) {
         partsByWriter.computeIfAbsent(writerIndex, _ -> new ArrayList<>()).add(part);

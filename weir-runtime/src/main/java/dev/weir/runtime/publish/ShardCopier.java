@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,18 @@ final class ShardCopier {
   private final Map<StagedPart, ByteBuffer> loadedParts = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
+  /** {@code converter} turns a shard's staged chunks into those of the sink. */
   ShardCopier(
-      ShardWriter writer, StagedOutput stagedOutput, List<StagedPart> parts, Executor executor) {
+      ShardWriter writer,
+      StagedOutput stagedOutput,
+      List<StagedPart> parts,
+      BiFunction<Shard, ChunkIterator, ChunkIterator> converter,
+      Executor executor) {
     this.writer = writer;
     this.stagedOutput = stagedOutput;
     this.executor = executor;
     groups = groupShards(parts);
+    groups.forEach(group -> group.replaceAll(converter));
     smallStoredParts = listSmallStoredParts(parts);
     maxWritingThreadCount = Math.max(1, writer.getMaxConcurrency());
   }

@@ -1,17 +1,19 @@
 package dev.weir.runtime.publish;
 
-import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
+import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
-import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
@@ -33,13 +35,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt's side of publication on one worker. Commands run in order, on the blocking executor.
+ * One attempt's side of publication to one sink on one worker. Commands run in order, on the
+ * blocking executor.
  *
  * <p>Invariant: a transaction begins only if the sink's last commit is the job's previous
  * checkpoint, or a partial commit of the same one. After any failure the session is replaced, and
  * the new session's last commit settles the outcome.
  */
-public final class SinkPublisher implements SessionContext {
+final class SinkPublisher implements SessionContext {
   private static final Logger LOG = LoggerFactory.getLogger(SinkPublisher.class);
 
   /** Tries are numbered from 1, so the leader ignores a failure with this number. */
@@ -47,7 +50,9 @@ public final class SinkPublisher implements SessionContext {
 
   private final Platform platform;
   private final Command.Deploy deployment;
-  private final JobGraph graph;
+  private final NamedSink output;
+  private final Sink sink;
+  private final RowConverter converter;
   private final StagedOutput stagedOutput;
   private final StaleWriteCounter staleWrites;
   private final Consumer<Report> reporter;
@@ -66,9 +71,7 @@ public final class SinkPublisher implements SessionContext {
   /** The writer that has last written to a shared transaction, while it is not in use. */
   private @Nullable ShardWriter idleWriter;
 
-  /**
-   * The last checkpoint that an earlier attempt has saved, or that this one has tried to commit.
-   */
+  /** The last checkpoint of which a commit may have been tried, on any worker. */
   private long lastUncertainCheckpoint;
 
   private record OpenTransaction(
@@ -80,27 +83,30 @@ public final class SinkPublisher implements SessionContext {
     void run() throws IOException;
   }
 
-  /** Creates a publisher that calls {@code reporter} from any thread. */
-  public SinkPublisher(
+  /**
+   * Creates a publisher that calls {@code reporter} from any thread. It tells {@code sources} the
+   * published offsets.
+   */
+  SinkPublisher(
       Platform platform,
       Command.Deploy deployment,
-      JobGraph graph,
+      NamedSink output,
       List<SourceNode<?>> sources,
       StagedOutput stagedOutput,
+      RowConverter converter,
       StaleWriteCounter staleWrites,
       Consumer<Report> reporter) {
     this.platform = platform;
     this.deployment = deployment;
-    this.graph = graph;
+    this.output = output;
+    sink = output.sink();
+    this.converter = converter;
     this.stagedOutput = stagedOutput;
     this.staleWrites = staleWrites;
     this.reporter = reporter;
     offsetReporter =
         new OffsetReporter(
-            deployment.workerIndex() == 0 ? sources : List.of(),
-            deployment.firstCheckpoint(),
-            platform.scheduler(),
-            this::checkEpoch);
+            sources, deployment.firstCheckpoint(), platform.scheduler(), this::checkEpoch);
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
   }
@@ -109,8 +115,10 @@ public final class SinkPublisher implements SessionContext {
    * Takes work off the first publication, which retries a failure. The primary opens its session,
    * which fences the previous attempt.
    */
-  public void preparePublication() {
-    if (deployment.workerIndex() == 0) {
+  void preparePublication() {
+    int workerCount = deployment.placement().workers().size();
+    if (deployment.workerIndex()
+        == deployment.shape().getOutput().getFirstPrimary(output.name(), workerCount)) {
       runStep(
           NO_TRY_NUMBER,
           () -> {
@@ -120,7 +128,7 @@ public final class SinkPublisher implements SessionContext {
     } else {
       loop.runBlocking(
           () -> {
-            if (graph.sink().hasSharedTransactions()) graph.sink().warmUpWriter();
+            if (sink.hasSharedTransactions()) sink.warmUpWriter();
             return true;
           },
           _ -> {},
@@ -128,19 +136,42 @@ public final class SinkPublisher implements SessionContext {
     }
   }
 
-  public void beginPublication(Command.BeginPublication command) {
+  void handleCommand(Command.PublicationCommand command) {
+    switch (command) {
+      case Command.CombineShards combine -> combineShards(combine);
+      case Command.BeginPublication begin -> beginPublication(begin);
+      case Command.WriteShards write -> writeShards(write);
+      case Command.CommitPublication commit -> commitPublication(commit);
+    }
+  }
+
+  private void combineShards(Command.CombineShards command) {
+    runStep(
+        command.tryNumber(),
+        () ->
+            reporter.accept(
+                new Report.ShardsCombined(
+                    deployment.attempt(),
+                    output.name(),
+                    command.tryNumber(),
+                    converter.combineParts(command.parts(), command.checkpoint()))));
+  }
+
+  private void beginPublication(Command.BeginPublication command) {
     runStep(
         command.tryNumber(),
         () -> {
           if (open != null) closeSession();
-          SinkSession current = getOrOpenSession(command.checkpoints());
+          SinkSession current = getOrOpenSession(command.position());
           long checkpoint = command.commit().checkpoint();
-          if (OutputCheck.checkLastCommit(
-                      graph.sink(), lastCommit, getJobId(), command.checkpoints())
+          if (command.mayBeCommitted())
+            lastUncertainCheckpoint = Math.max(lastUncertainCheckpoint, checkpoint);
+          if (OutputCheck.checkLastCommit(sink, lastCommit, getJobId(), command.position())
                   == checkpoint
               && !current.isLastCommitPartial()) {
             offsetReporter.recordPublication(command.commit(), command.isInputFinished());
-            reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
+            reporter.accept(
+                new Report.Published(deployment.attempt(), output.name(), command.tryNumber()));
             return;
           }
           Map<Shard, Long> rowCounts = new LinkedHashMap<>();
@@ -153,13 +184,14 @@ public final class SinkPublisher implements SessionContext {
           reporter.accept(
               new Report.PublicationBegun(
                   deployment.attempt(),
+                  output.name(),
                   command.tryNumber(),
                   transaction.getSharedHandle().orElse(null),
                   transaction.findTimeout().map(Duration::toMillis).orElse(Long.MAX_VALUE)));
         });
   }
 
-  public void writeShards(Command.WriteShards command) {
+  private void writeShards(Command.WriteShards command) {
     runStep(
         command.tryNumber(),
         () -> {
@@ -171,7 +203,11 @@ public final class SinkPublisher implements SessionContext {
           DeliveryTimer timer = new DeliveryTimer(writer, platform.scheduler().getNanos());
           deliveryTimer.set(timer);
           new ShardCopier(
-                  writer, stagedOutput, command.parts(), platform.scheduler().getBlockingExecutor())
+                  writer,
+                  stagedOutput,
+                  command.parts(),
+                  (shard, chunks) -> encodeChunks(command, shard, chunks),
+                  platform.scheduler().getBlockingExecutor())
               .copyShards(
                   failure -> {
                     deliveryTimer.compareAndSet(timer, null);
@@ -181,12 +217,27 @@ public final class SinkPublisher implements SessionContext {
                     if (failure == null) {
                       reporter.accept(
                           new Report.ShardsWritten(
-                              deployment.attempt(), command.tryNumber(), slowServer));
+                              deployment.attempt(),
+                              output.name(),
+                              command.tryNumber(),
+                              slowServer));
                     } else {
                       reportFailure(command.tryNumber(), failure);
                     }
                   });
         });
+  }
+
+  private ChunkIterator encodeChunks(
+      Command.WriteShards command, Shard shard, ChunkIterator chunks) {
+    Long checkpoint = command.encodedCheckpoint();
+    if (checkpoint == null) return chunks;
+    OutputSchema<?> stream =
+        output.streams().stream()
+            .filter(other -> other.name().equals(shard.stream()))
+            .findFirst()
+            .orElseThrow();
+    return converter.encodeChunks(sink, stream, checkpoint, chunks);
   }
 
   private @Nullable String findSlowServer(ShardWriter writer) {
@@ -201,26 +252,25 @@ public final class SinkPublisher implements SessionContext {
     }
   }
 
-  public void commitPublication(Command.CommitPublication command) {
+  private void commitPublication(Command.CommitPublication command) {
     runStep(
         command.tryNumber(),
         () -> {
           OpenTransaction current = getTransaction(command.tryNumber());
           platform.observer().observeStep(ProtocolStep.ROWS_WRITTEN);
-          lastUncertainCheckpoint =
-              Math.max(lastUncertainCheckpoint, current.commit().checkpoint());
           current.transaction().commitTransaction();
           platform.observer().observeStep(ProtocolStep.TRANSACTION_COMMITTED);
           lastCommit = Optional.of(current.commit());
           open = null;
           offsetReporter.recordPublication(current.commit(), current.isInputFinished());
-          reporter.accept(new Report.Published(deployment.attempt(), command.tryNumber()));
+          reporter.accept(
+              new Report.Published(deployment.attempt(), output.name(), command.tryNumber()));
           current.transaction().close();
         });
   }
 
   /** Returns {@link DeliveryTimer#measureWindowNanos} of the current write, or 0 without one. */
-  public long measureDeliveryNanos() {
+  long measureDeliveryNanos() {
     DeliveryTimer timer = deliveryTimer.get();
     try {
       return timer == null ? 0 : timer.measureWindowNanos(platform.scheduler().getNanos());
@@ -234,11 +284,11 @@ public final class SinkPublisher implements SessionContext {
   }
 
   /** Returns a failure that affects neither the job nor its output. */
-  public Optional<String> findWarning() {
+  Optional<String> findWarning() {
     return offsetReporter.findFailure();
   }
 
-  public void close() {
+  void close() {
     isClosed = true;
     loop.execute(offsetReporter::close);
     loop.execute(this::closeSession);
@@ -247,7 +297,7 @@ public final class SinkPublisher implements SessionContext {
 
   @Override
   public String getJobId() {
-    return deployment.attempt().jobId();
+    return output.getOwnerId(deployment.attempt().jobId());
   }
 
   @Override
@@ -257,7 +307,7 @@ public final class SinkPublisher implements SessionContext {
 
   @Override
   public List<OutputSchema<?>> getStreams() {
-    return graph.getOutputSchemas();
+    return output.streams();
   }
 
   @Override
@@ -283,12 +333,12 @@ public final class SinkPublisher implements SessionContext {
    * A sink that refuses the job's current epoch has been opened by a copy of the job's state, or by
    * an epoch that the metadata store has lost.
    */
-  private SinkSession getOrOpenSession(CheckpointLog log) throws IOException {
+  private SinkSession getOrOpenSession(SinkPosition position) throws IOException {
     try {
       return getOrOpenSession();
     } catch (FencedException refusal) {
       checkEpoch();
-      OutputCheck.checkNotAhead(graph.sink(), getJobId(), log);
+      OutputCheck.checkNotAhead(sink, getJobId(), position);
       isEpochRefused = true;
       throw refusal;
     }
@@ -300,7 +350,7 @@ public final class SinkPublisher implements SessionContext {
     // The first check stops most stale workers from fencing the current session. The second covers
     // a pause between the check and the opening.
     checkEpoch();
-    SinkSession opened = graph.sink().openSession(this);
+    SinkSession opened = sink.openSession(this);
     session = opened;
     checkEpoch();
     lastCommit = opened.getLastCommit();
@@ -339,8 +389,9 @@ public final class SinkPublisher implements SessionContext {
     reporter.accept(
         new Report.PublicationFailed(
             deployment.attempt(),
+            output.name(),
             tryNumber,
-            Failure.classifyFailure("publish to " + graph.sink().describeLocation(), thrown),
+            Failure.classifyFailure("publish to " + sink.describeLocation(), thrown),
             isEpochRefused));
     isEpochRefused = false;
   }
@@ -352,7 +403,7 @@ public final class SinkPublisher implements SessionContext {
       return writer;
     }
     closeIdleWriter();
-    return graph.sink().openWriter(sharedHandle);
+    return sink.openWriter(sharedHandle);
   }
 
   private void releaseWriter(ShardWriter writer, boolean isReusable) {

@@ -9,6 +9,7 @@ import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
+import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -118,7 +120,7 @@ public final class StagedOutput {
   }
 
   /** Returns the size at which an object's output is complete. */
-  long getObjectBytes() {
+  public long getObjectBytes() {
     return Math.min(budget.getLimitBytes() / MIN_OBJECTS_PER_LIMIT, MAX_OBJECT_BYTES);
   }
 
@@ -179,7 +181,8 @@ public final class StagedOutput {
    * Stores and empties {@code chunks}, one object at a time, and subtracts them from the held
    * bytes. It keeps no copy. Blocks.
    */
-  List<StagedPart> storeChunks(Supplier<String> names, List<Chunk> chunks) throws IOException {
+  public List<StagedPart> storeChunks(Supplier<String> names, List<Chunk> chunks)
+      throws IOException {
     long chunkBytes = Chunk.countBytes(chunks);
     List<List<Chunk>> groups = groupChunks(chunks);
     chunks.clear();
@@ -287,6 +290,21 @@ public final class StagedOutput {
           ByteBuffer loaded = loadedParts.remove(part);
           return loaded == null ? loadPart(part) : loaded;
         });
+  }
+
+  /**
+   * Returns the chunks of {@code parts}, and loads about one object's size ahead on {@code
+   * executor}.
+   */
+  public ChunkIterator readChunks(List<StagedPart> parts, Executor executor) {
+    ReadAhead<ByteBuffer> loads =
+        new ReadAhead<>(
+            parts.stream()
+                .map(part -> new ReadAhead.SizedRead<>(part.length(), () -> loadPart(part)))
+                .toList(),
+            getObjectBytes(),
+            executor);
+    return iterateChunks(parts, _ -> loads.takeResult());
   }
 
   /** Returns the chunks of {@code parts}, and loads each part when it is reached. */

@@ -9,9 +9,11 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.state.HashRange;
 import dev.weir.state.snapshot.StateDescriptor;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +39,8 @@ public final class RestorePlanner {
   private final Map<String, JobShape.OperatorShape> savedShapes;
   private final SortedMap<String, StateDeclarations> functions = new TreeMap<>();
   private final Map<String, JobShape.StreamKey> streamKeys;
+  private final SinkUpgrade sinks;
+  private final OutputShape output;
 
   private RestorePlanner(@Nullable CheckpointManifest saved, RestoreSpec spec) {
     this.saved = saved;
@@ -66,6 +70,10 @@ public final class RestorePlanner {
       checkSources(saved);
     }
     checkNewParameters();
+    sinks =
+        new SinkUpgrade(
+            saved == null || spec.isOutputNew() ? null : saved.shape(), plan.getGraph());
+    output = sinks.describeOutput(saved != null && saved.hasPendingKeys(), spec.parallelism());
     streamKeys = continueStreams();
   }
 
@@ -136,11 +144,8 @@ public final class RestorePlanner {
   /** Checks the output streams against the saved ones, and returns the keys to save. */
   private Map<String, JobShape.StreamKey> continueStreams() {
     JobGraph graph = plan.getGraph();
-    if (saved == null || spec.output() == RestoreSpec.Output.NEW)
-      return StreamUpgrade.describeKeys(graph);
-    if (spec.output() == RestoreSpec.Output.STAGED)
-      StreamUpgrade.checkStagedOutput(saved.shape(), graph);
-    return StreamUpgrade.continueKeys(saved.shape(), graph);
+    if (saved == null || spec.isOutputNew()) return StreamUpgrade.describeKeys(graph);
+    return StreamUpgrade.continueKeys(saved.shape(), graph, sinks);
   }
 
   private RestorePlan buildPlan() {
@@ -153,7 +158,10 @@ public final class RestorePlanner {
     functions.forEach(
         (name, declarations) -> {
           OperatorSnapshot operator = upgrade.continueFunction(name);
-          operators.add(operator);
+          operators.add(
+              sinks.needsScan() && !operator.handles().isEmpty()
+                  ? operator.withPendingKeys(List.of(HashRange.ALL))
+                  : operator);
           JobShape.OperatorShape shape =
               declarations.describeShape(
                   (state, retentionMillis) ->
@@ -172,11 +180,12 @@ public final class RestorePlanner {
             version.parameterTexts(),
             plan.describeNodes(),
             shapes,
-            plan.getGraph().sink().getClass().getName(),
+            sinks.getSinks().getFirst().sink().getClass().getName(),
             StreamUpgrade.describeColumns(plan.getGraph()),
             streamKeys,
             Map.of(),
-            new TreeMap<>(spec.clockJumpDecisions()));
+            new TreeMap<>(spec.clockJumpDecisions()),
+            output);
     return new RestorePlan(shape, upgrade.listSources(), operators);
   }
 

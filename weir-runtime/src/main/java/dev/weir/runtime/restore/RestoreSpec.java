@@ -10,6 +10,7 @@ import java.util.Set;
  *
  * @param droppedNames the saved sources, functions and states, as {@code FUNCTION/STATE}, that
  *     {@code version} may lack
+ * @param isOutputNew whether the checkpoint is that of another job
  * @param isInputReplaced whether the streams start anew instead of at their saved positions
  * @param isFinished whether the job has read its input to the end
  * @param startsBySource empty until the input has been asked
@@ -18,24 +19,23 @@ public record RestoreSpec(
     JobVersion version,
     Map<String, Boolean> clockJumpDecisions,
     Set<String> droppedNames,
-    Output output,
+    boolean isOutputNew,
+    int parallelism,
     boolean isInputReplaced,
     boolean isFinished,
     Map<String, SourceStart> startsBySource) {
-  /** How the job's output relates to the checkpoint. */
-  public enum Output {
-    /** The checkpoint is that of another job. */
-    NEW,
-    PUBLISHED,
-    /** Staged rows of the checkpoint remain to be published. */
-    STAGED
-  }
-
   /** {@code continuesSaved} is whether {@code positions} extend those of the checkpoint. */
   public record SourceStart(List<PartitionPosition> positions, boolean continuesSaved) {}
 
   public RestoreSpec withStarts(Map<String, SourceStart> starts) {
     return new RestoreSpec(
-        version, clockJumpDecisions, droppedNames, output, isInputReplaced, isFinished, starts);
+        version,
+        clockJumpDecisions,
+        droppedNames,
+        isOutputNew,
+        parallelism,
+        isInputReplaced,
+        isFinished,
+        starts);
   }
 }

@@ -58,24 +58,25 @@ public final class StreamUpgrade {
     return keysByStream;
   }
 
-  /** Refuses {@code graph} unless it can publish the rows that were staged with {@code saved}. */
-  static void checkStagedOutput(JobShape saved, JobGraph graph) {
-    Map<String, JobShape.StreamKey> stagedKeys = new TreeMap<>(getKeys(saved));
-    stagedKeys.values().removeIf(JobShape.StreamKey::isRemoved);
-    if (saved.sinkType().equals(graph.sink().getClass().getName())
-        && describeColumns(graph).equals(saved.streamColumns())
-        && describeKeys(graph).equals(stagedKeys)) return;
-    throw new ConfigurationException(
-        "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change, nor a stream's key or its kind, appends or upserts. Resume the previous version and stop it first.");
+  /**
+   * Returns whether {@code graph} can publish the rows of {@code stream} that were staged with
+   * {@code saved}.
+   */
+  static boolean hasSameDeclaration(JobShape saved, JobGraph graph, String stream) {
+    JobShape.StreamKey key = saved.streamKeys() == null ? null : getKeys(saved).get(stream);
+    return Objects.equals(describeColumns(graph).get(stream), saved.streamColumns().get(stream))
+        && Objects.equals(
+            describeKeys(graph).get(stream), key == null || key.isRemoved() ? null : key);
   }
 
   /** Returns the keys to save. Those that were removed are kept, in case they return. */
-  static Map<String, JobShape.StreamKey> continueKeys(JobShape saved, JobGraph graph) {
+  static Map<String, JobShape.StreamKey> continueKeys(
+      JobShape saved, JobGraph graph, SinkUpgrade sinks) {
     Map<String, JobShape.StreamKey> keys = describeKeys(graph);
-    if (!graph.sink().isOrderedPerShard()) return keys;
     getKeys(saved)
         .forEach(
             (stream, savedKey) -> {
+              if (!sinks.keepsShards(stream)) return;
               JobShape.StreamKey key = keys.computeIfAbsent(stream, _ -> savedKey.markRemoved());
               if (key.isHashedAsLong() == savedKey.isHashedAsLong()) return;
               throw new ConfigurationException(

@@ -5,7 +5,6 @@ import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Shard;
-import dev.weir.api.sink.Sink;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.state.KeyGroups;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class ChunkBuilder<T> {
 
   private static final int SPARSE_SHARD_COUNT = 4;
 
-  private final Sink sink;
+  private final EncoderFactory encoderFactory;
   private final OutputSchema<T> schema;
   private final long checkpoint;
   private final @Nullable Column<T> shardColumn;
@@ -53,8 +52,13 @@ final class ChunkBuilder<T> {
 
   /** Creates a builder that sends rows without a key column to {@code taskShard}. */
   @SuppressWarnings("unchecked")
-  ChunkBuilder(Sink sink, OutputSchema<T> schema, long checkpoint, int shardCount, int taskShard) {
-    this.sink = sink;
+  ChunkBuilder(
+      EncoderFactory encoderFactory,
+      OutputSchema<T> schema,
+      long checkpoint,
+      int shardCount,
+      int taskShard) {
+    this.encoderFactory = encoderFactory;
     this.schema = schema;
     this.checkpoint = checkpoint;
     this.taskShard = taskShard;
@@ -73,7 +77,7 @@ final class ChunkBuilder<T> {
             : KeyGroups.getOwnerIndex(hashValue(shardColumn, row), encoders.length);
     ChunkEncoder<T> encoder = encoders[shard];
     if (encoder == null) {
-      encoder = sink.createEncoder(schema, checkpoint);
+      encoder = encoderFactory.createEncoder(schema, checkpoint);
       encoders[shard] = encoder;
       chunkBytes = Math.clamp(BUFFER_BYTES / ++encoderCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }

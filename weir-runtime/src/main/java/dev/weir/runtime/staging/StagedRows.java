@@ -97,7 +97,7 @@ abstract sealed class StagedRows<T> permits StagedRows.Appends, StagedUpserts {
   final <R> ChunkBuilder<R> createBuilder(OutputSchema<R> schema) {
     int shardCount = Objects.requireNonNull(context.shardCounts().get(schema.name()));
     int taskShard = (int) ((long) task * shardCount / context.parallelism());
-    return new ChunkBuilder<>(context.sink(), schema, checkpoint, shardCount, taskShard);
+    return new ChunkBuilder<>(context.encoderFactory(), schema, checkpoint, shardCount, taskShard);
   }
 
   /** Encodes each row for the sink at once. */

@@ -1,6 +1,5 @@
 package dev.weir.runtime.staging;
 
-import dev.weir.api.sink.Sink;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.SpillStore;
 import java.util.Map;
@@ -11,7 +10,7 @@ import java.util.Map;
  * @param shardCounts by output stream
  */
 public record StagingContext(
-    Sink sink,
+    EncoderFactory encoderFactory,
     Map<String, Integer> shardCounts,
     int parallelism,
     long firstCheckpoint,

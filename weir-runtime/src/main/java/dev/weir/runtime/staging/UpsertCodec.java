@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Encodes the rows of an upsert stream, independently of the sink. A row is its length and the
- * length of its key, in 4 bytes each, then the key columns, and then the other columns. Two keys
- * are equal exactly if their bytes are. Immutable.
+ * Encodes the rows of a stream, independently of the sink; {@link RowChunkEncoder} stores them. A
+ * row is its length and the length of its key, in 4 bytes each, then the key columns, and then the
+ * other columns. Two keys are equal exactly if their bytes are. Immutable.
  */
 final class UpsertCodec<T> {
   private static final int KEY_LENGTH_OFFSET = Integer.BYTES;

@@ -126,7 +126,7 @@ public final class ExecutionPlan {
             node instanceof KeyedNode<?, ?, ?> keyed
                 ? Objects.requireNonNull(shapes.get(keyed.name())).adaptKeyCodec(keyed)
                 : node);
-    return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sink()), sourceOrder);
+    return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sinks()), sourceOrder);
   }
 
   public JobGraph getGraph() {

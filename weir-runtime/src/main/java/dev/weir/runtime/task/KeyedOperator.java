@@ -220,7 +220,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     if (!store.hasSelectedState()) return;
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, jobWatermark);
     store.migrateSelectedKey();
+    position.isInSavedKey = true;
     function.processSavedKey(this);
+    position.isInSavedKey = false;
     latch.checkNoFailure();
     meter.countCall();
   }

@@ -254,7 +254,16 @@ public final class OperatorChain {
     };
   }
 
+  /** A stream whose sink has its saved rows already does not get them again. */
   private <T> Operator<T> createOutputOperator(OutputNode<T> node) {
+    Operator<T> operator = createStagingOperator(node);
+    if (environment.shape().getOutput().isScanned(node.name())) return operator;
+    return row -> {
+      if (!position.isInSavedKey) operator.processRecord(row);
+    };
+  }
+
+  private <T> Operator<T> createStagingOperator(OutputNode<T> node) {
     OutputStager<T> stager =
         new OutputStager<>(environment.createStagingContext(), node.schema(), task, position);
     stagers.add(stager);

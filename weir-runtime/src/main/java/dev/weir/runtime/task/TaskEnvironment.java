@@ -1,15 +1,16 @@
 package dev.weir.runtime.task;
 
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.exchange.Exchange;
 import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.spill.SpillStore;
+import dev.weir.runtime.staging.EncoderFactory;
 import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.runtime.staging.StagingContext;
 import dev.weir.runtime.task.table.WorkerTables;
 import dev.weir.state.storage.ObjectNames;
-import java.util.Map;
 
 /** What the tasks of one attempt on one worker share. */
 public record TaskEnvironment(
@@ -21,13 +22,13 @@ public record TaskEnvironment(
     ObjectNames.Namer namer,
     SpillStore spills,
     StagedOutput stagedOutput,
-    Map<String, Integer> shardCounts,
+    JobShape shape,
     WorkerTables tables,
     TaskListener listener) {
   StagingContext createStagingContext() {
     return new StagingContext(
-        plan.getGraph().sink(),
-        shardCounts,
+        EncoderFactory.createFactory(plan.getGraph().sinks(), shape.getOutput()),
+        shape.computeStagedShardCounts(),
         layout.placement().getParallelism(),
         layout.firstCheckpoint(),
         gate,

@@ -61,7 +61,8 @@ final class ForkBaseline {
             Map.of(),
             !origin.isInputReplaced() && ClockMigration.predatesFirstOffsets(shape)
                 ? null
-                : restorePoint.shape().clockJumpDecisions()),
+                : restorePoint.shape().clockJumpDecisions(),
+            null),
         sources,
         origin.isInputReplaced() ? operators : restoreWatermarks(operators, parent),
         List.of());

@@ -144,7 +144,8 @@ public final class ImportManifests {
         Map.of(),
         Map.of(),
         Map.of(),
-        exported == null ? Map.of() : exported.shape().clockJumpDecisions());
+        exported == null ? Map.of() : exported.shape().clockJumpDecisions(),
+        /* output= */ null);
   }
 
   /**

@@ -2,10 +2,6 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.api.sink.CommitRecord;
-import dev.weir.api.sink.OutputSchema;
-import dev.weir.api.sink.Sink;
-import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -26,7 +22,6 @@ import dev.weir.runtime.migration.ShapeMigration;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
-import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.restore.DecisionCheck;
 import dev.weir.runtime.restore.DefinitionCheck;
 import dev.weir.runtime.restore.JobVersion;
@@ -34,7 +29,7 @@ import dev.weir.runtime.restore.RestorePlan;
 import dev.weir.runtime.restore.RestorePlanner;
 import dev.weir.runtime.restore.RestoreSpec;
 import dev.weir.runtime.restore.RestoreSpec.SourceStart;
-import dev.weir.runtime.restore.StreamUpgrade;
+import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.CorruptObjectException;
@@ -51,7 +46,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -94,6 +88,7 @@ final class JobPreparer {
   private final List<ObjectInfo> originObjects = new ArrayList<>();
 
   private final JobCatalog.LoadedJob job;
+  private List<String> changedSinks = List.of();
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command, String workerName)
       throws IOException {
@@ -178,6 +173,11 @@ final class JobPreparer {
     return JobScheduler.callWithClassLoader(job.classLoader(), this::createRestorePoint);
   }
 
+  /** After {@link #prepareJob}, returns the sinks whose staged rows the version cannot publish. */
+  List<String> listChangedSinks() {
+    return changedSinks;
+  }
+
   /** Input that was accepted stays so, although its positions grow as it is read. */
   private void checkInputSize(List<SourceSnapshot> sources) {
     long partitionCount = sources.stream().mapToLong(source -> source.partitions().size()).sum();
@@ -196,28 +196,29 @@ final class JobPreparer {
 
   private CheckpointRef createRestorePoint() throws IOException {
     CheckpointManifest migrated = migrateAndCheckDefinition();
+    boolean isOutputNew = command.origin() != null;
+    SinkPreparer sinks =
+        new SinkPreparer(
+            command,
+            job.plan().getGraph(),
+            isOutputNew || migrated == null ? null : migrated.shape(),
+            isOutputNew || restorePoint == null ? null : restorePoint.shape(),
+            this::callServer);
+    changedSinks = sinks.listChangedSinks(createSpec().droppedNames());
+    if (!isTrial()) sinks.checkPublished(changedSinks);
     RestorePlan plan = planRestore(migrated);
     for (Map.Entry<String, JobShape.OperatorShape> function : plan.shape().operators().entrySet())
       MessageCodec.checkPart("The function " + function.getKey(), function.getValue());
-    CheckpointLog log = command.job().checkpoints();
     StartPoint origin = command.origin();
-    Sink sink = job.plan().getGraph().sink();
-
-    Optional<CommitRecord> lastCommit = callServer(sink::readLastCommit);
-    // In a trial, the job's own output advances while it is being checked.
-    if (!isTrial()
-        || lastCommit.filter(commit -> commit.jobId().equals(command.job().id())).isEmpty())
-      OutputCheck.checkLastCommit(sink, lastCommit, command.job().id(), log);
+    sinks.checkOutputs(objects);
     if (isTrial()) return Objects.requireNonNull(savedRef);
-    OutputCheck.checkOffsets(sink, lastCommit, objects, log);
 
-    if (origin != null && origin.continuesOutput()) {
-      new OldOutputCheck(catalog, savedObjects, Objects.requireNonNull(saved)).checkOutput();
-    }
+    if (origin != null && origin.continuesOutput())
+      OldOutputCheck.checkOutputs(catalog, savedObjects, Objects.requireNonNull(saved));
 
     Map<String, Integer> shardCounts =
         command.isSubmission()
-            ? callServer(() -> prepareStreams(sink, migrated))
+            ? sinks.prepareStreams()
             : Objects.requireNonNull(restorePoint).shape().shardCounts();
     long checkpoint = savedRef == null ? 0 : savedRef.checkpoint();
     CheckpointManifest manifest =
@@ -292,23 +293,27 @@ final class JobPreparer {
     Set<String> droppedNames = new TreeSet<>(listNames(isSameDefinition() ? saved : null));
     droppedNames.removeAll(listNames(restorePoint));
     droppedNames.addAll(command.droppedNames());
-    boolean isStaged = !isTrial() && !command.job().checkpoints().unpublished().isEmpty();
-    RestoreSpec.Output output = isStaged ? RestoreSpec.Output.STAGED : RestoreSpec.Output.PUBLISHED;
     return new RestoreSpec(
         job.getVersion(),
         command.configuration().settings().clockJumpDecisions(),
         droppedNames,
-        command.origin() == null ? output : RestoreSpec.Output.NEW,
+        command.origin() != null,
+        command.configuration().settings().parallelism(),
         isInputReplaced(),
         command.job().goal().state() == JobState.FINISHED,
         Map.of());
   }
 
-  /** Returns the sources, functions and states, as {@code --drop-saved} names them. */
+  /** Returns the sources, sinks, functions and states, as {@code --drop-saved} names them. */
   private static Set<String> listNames(@Nullable CheckpointManifest manifest) {
     Set<String> names = new TreeSet<>();
     if (manifest == null) return names;
     manifest.sources().forEach(source -> names.add(source.name()));
+    manifest
+        .shape()
+        .getOutput()
+        .listSinkNames()
+        .forEach(sink -> names.add(SinkUpgrade.DROP_PREFIX + sink));
     manifest
         .shape()
         .operators()
@@ -330,35 +335,6 @@ final class JobPreparer {
 
   private boolean isTrial() {
     return command.trialManifest() != null;
-  }
-
-  /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
-  private Map<String, Integer> prepareStreams(Sink sink, @Nullable CheckpointManifest migrated)
-      throws IOException {
-    List<OutputSchema<?>> streams = job.plan().getGraph().getOutputSchemas();
-    if (migrated != null && command.origin() == null)
-      sink.checkSavedStreams(streams, StreamUpgrade.listUpsertKeys(migrated.shape()));
-    Map<String, Integer> shardCounts =
-        new TreeMap<>(
-            sink.prepareStreams(streams, command.configuration().settings().parallelism()));
-    if (migrated == null || command.origin() != null || !sink.isOrderedPerShard())
-      return shardCounts;
-    Map<String, Integer> keptCounts = new TreeMap<>(migrated.shape().shardCounts());
-    streams.stream()
-        .filter(stream -> stream.keyColumns().isEmpty())
-        .forEach(stream -> keptCounts.remove(stream.name()));
-    boolean hasOutput = command.job().checkpoints().findLastCheckpoint().isPresent();
-    keptCounts.forEach(
-        (stream, count) -> {
-          int actualCount = shardCounts.getOrDefault(stream, count);
-          if (hasOutput && actualCount < count) {
-            throw new ConfigurationException(
-                "The stream %s has %d partitions in %s, but the job assigns its keys to %d. Add partitions until it has %d, and resume the job."
-                    .formatted(stream, actualCount, sink.describeLocation(), count, count));
-          }
-          shardCounts.put(stream, Math.min(actualCount, count));
-        });
-    return shardCounts;
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
-import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.OutputRepair;
@@ -17,12 +17,12 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Checks that the output of a job, of which only the snapshot store remains, ends exactly at the
@@ -33,6 +33,7 @@ final class OldOutputCheck {
   private final JobCatalog catalog;
   private final ObjectStore oldObjects;
   private final CheckpointManifest manifest;
+  private final OutputShape.SinkShape savedSink;
   private final Set<String> checkedLocations = new HashSet<>();
   private final Set<String> locationsWithCommits = new HashSet<>();
   private final Set<String> laterEnds = new LinkedHashSet<>();
@@ -44,18 +45,32 @@ final class OldOutputCheck {
   /** The epoch of the commit record that ends an output at the checkpoint, or -1. */
   private long endEpoch = -1;
 
-  /** {@code oldObjects} is the store below the prefix of {@code manifest}'s job. */
-  OldOutputCheck(JobCatalog catalog, ObjectStore oldObjects, CheckpointManifest manifest) {
+  private OldOutputCheck(
+      JobCatalog catalog,
+      ObjectStore oldObjects,
+      CheckpointManifest manifest,
+      OutputShape.SinkShape savedSink) {
+    this.savedSink = savedSink;
     this.catalog = catalog;
     this.oldObjects = oldObjects;
     this.manifest = manifest;
   }
 
   /**
+   * Checks each sink. {@code oldObjects} is the store below the prefix of {@code manifest}'s job.
+   * Blocks.
+   */
+  static void checkOutputs(JobCatalog catalog, ObjectStore oldObjects, CheckpointManifest manifest)
+      throws IOException {
+    for (OutputShape.SinkShape sink : manifest.shape().getOutput().sinks())
+      new OldOutputCheck(catalog, oldObjects, manifest, sink).checkOutput();
+  }
+
+  /**
    * Only the lost job record says which definition ran last, so any of them may supply the output's
    * location and credentials. One of them must end at the checkpoint, and none after it. Blocks.
    */
-  void checkOutput() throws IOException {
+  private void checkOutput() throws IOException {
     OptionalLong laterEpoch = findLatestEpochOfLaterManifests();
     try {
       for (String definition : ContentObjects.listNames(oldObjects, JobRecord.DEFINITION_PREFIX)) {
@@ -102,51 +117,53 @@ final class OldOutputCheck {
     try {
       JobCatalog.LoadedJob job =
           catalog.loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet());
-      JobGraph graph = job.plan().getGraph();
-      location = graph.sink().describeLocation();
+      NamedSink output =
+          job.plan().getGraph().listSinks(List.of(savedSink.name())).stream()
+              .filter(sink -> sink.name().equals(savedSink.name()))
+              .findFirst()
+              .orElse(null);
+      if (output == null) return;
+      location = output.sink().describeLocation();
       if (checkedLocations.contains(location)) return;
-      recordEnd(graph, JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(graph)));
+      recordEnd(output, JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(output)));
     } catch (IOException | RuntimeException | LinkageError failure) {
       unknownsByLocation.put(
           location, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
     }
   }
 
-  private boolean hasSavedStreams(JobGraph graph) {
-    return graph.getOutputSchemas().stream()
-        .map(OutputSchema::name)
-        .collect(Collectors.toSet())
-        .equals(manifest.shape().streamColumns().keySet());
+  private boolean hasSavedStreams(NamedSink output) {
+    return output.listStreamNames().equals(savedSink.streams());
   }
 
   /** A version with other streams cannot confirm the end, but may show a later one. */
-  private Optional<CommitRecord> readEnd(JobGraph graph) throws IOException {
-    return hasSavedStreams(graph)
-        ? OutputRepair.completeOutput(graph.sink(), graph.getOutputSchemas(), manifest, oldObjects)
-        : graph.sink().readLastCommit();
+  private Optional<CommitRecord> readEnd(NamedSink output) throws IOException {
+    return hasSavedStreams(output)
+        ? OutputRepair.completeOutput(output, manifest, oldObjects)
+        : output.sink().readLastCommit();
   }
 
-  private void recordEnd(JobGraph graph, Optional<CommitRecord> last) {
-    String output = graph.sink().describeLocation();
-    String noCommit = "The output %s has no commit record of that job.".formatted(output);
+  private void recordEnd(NamedSink output, Optional<CommitRecord> last) {
+    String location = output.sink().describeLocation();
+    String noCommit = "The output %s has no commit record of that job.".formatted(location);
     if (last.isEmpty()) {
-      unknownsByLocation.put(output, noCommit);
+      unknownsByLocation.put(location, noCommit);
       return;
     }
     CommitRecord commit = last.get();
-    locationsWithCommits.add(output);
-    if (hasSavedStreams(graph)) checkedLocations.add(output);
-    if (!commit.jobId().equals(manifest.jobId())) {
+    locationsWithCommits.add(location);
+    if (hasSavedStreams(output)) checkedLocations.add(location);
+    if (!commit.jobId().equals(output.getOwnerId(manifest.jobId()))) {
       otherEnds.add(noCommit);
     } else if (commit.checkpoint() != manifest.checkpoint()) {
       (commit.checkpoint() > manifest.checkpoint() ? laterEnds : otherEnds)
           .add(
               "The output %s ends at checkpoint %d; start from that one."
-                  .formatted(output, commit.checkpoint()));
+                  .formatted(location, commit.checkpoint()));
     } else if (!Objects.equals(commit.checkpointId(), manifest.checkpointId())
         || !OutputCheck.hasSameOffsets(commit, manifest)) {
-      otherEnds.add("A copy of that job's state has written the output %s.".formatted(output));
-    } else if (hasSavedStreams(graph)) {
+      otherEnds.add("A copy of that job's state has written the output %s.".formatted(location));
+    } else if (hasSavedStreams(output)) {
       endEpoch = Math.max(endEpoch, commit.epoch());
     }
   }

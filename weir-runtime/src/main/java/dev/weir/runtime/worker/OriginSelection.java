@@ -34,7 +34,7 @@ final class OriginSelection {
       CheckpointManifest manifest =
           CheckpointManifest.FORMAT.readDocument(oldObjects, refs.getFirst().manifestObject());
       try {
-        new OldOutputCheck(catalog, oldObjects, manifest).checkOutput();
+        OldOutputCheck.checkOutputs(catalog, oldObjects, manifest);
         return refs;
       } catch (ConfigurationException refusal) {
         refusals.add(String.valueOf(refusal.getMessage()));

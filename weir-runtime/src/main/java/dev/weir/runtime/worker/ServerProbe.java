@@ -1,6 +1,6 @@
 package dev.weir.runtime.worker;
 
-import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -43,8 +43,10 @@ final class ServerProbe {
           .checkReachable(
               positions, partition -> probe.placement().findTask(partition, positions.size()));
     }
-    JobGraph graph = plan.getGraph();
-    graph.sink().checkReachable(graph.getOutputSchemas());
+    for (NamedSink sink : plan.getGraph().listSinks(List.of())) {
+      if (!probe.skippedStreams().containsAll(sink.listStreamNames()))
+        sink.sink().checkReachable(sink.streams());
+    }
     return new Report.ProbePassed(probe.jobName(), Resource.SERVERS, probe.roundNumber(), "");
   }
 }

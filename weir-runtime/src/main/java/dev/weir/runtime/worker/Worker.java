@@ -240,7 +240,8 @@ public final class Worker implements AutoCloseable {
             JobPreparer preparer =
                 new JobPreparer(
                     retryingPlatform, catalog.withLease(lease), command, address.name());
-            return new Report.Prepared(command.requestId(), preparer.prepareJob());
+            return new Report.Prepared(
+                command.requestId(), preparer.prepareJob(), preparer.listChangedSinks());
           }
         },
         leader::sendReport,

@@ -1,9 +1,8 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.api.sink.Sink;
 import dev.weir.api.source.PartitionPosition;
-import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -26,15 +25,15 @@ import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
-import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.runtime.publish.OutputSender;
-import dev.weir.runtime.publish.SinkPublisher;
+import dev.weir.runtime.publish.SinkPublishers;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.restore.DefinitionCheck;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
+import dev.weir.runtime.staging.StagedRowConverter;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
@@ -81,7 +80,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private record Parts(
       TaskEnvironment environment,
       TaskTable tasks,
-      SinkPublisher publisher,
+      SinkPublishers publisher,
       TaskRestorer restorer,
       Map<Integer, Long> windowBytesByStage) {}
 
@@ -143,7 +142,14 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             budget,
             new OutputSender(
                 deployment,
-                () -> getParts().environment().plan().getGraph().sink().hasSharedTransactions(),
+                stream ->
+                    getParts()
+                        .environment()
+                        .plan()
+                        .getGraph()
+                        .sinks()
+                        .getSink(stream)
+                        .hasSharedTransactions(),
                 context.links()::sendOutput));
     gate = new IntakeGate(context.settings().stagedOutputLimitBytes(), this::handleIntakeChange);
     gate.setWatermarkLimits(HeldRecords.listWatermarkLimits(deployment.operators()));
@@ -232,7 +238,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             namer,
             spills,
             stagedOutput,
-            deployment.shardCounts(),
+            deployment.shape(),
             new WorkerTables(plan.listSources()),
             this);
     TaskTable tasks = new TaskTable(plan, deployment.placement(), deployment.workerIndex());
@@ -250,17 +256,18 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         new Parts(
             environment,
             tasks,
-            new SinkPublisher(
+            new SinkPublishers(
                 platform,
                 deployment,
-                plan.getGraph(),
+                listSinks(plan),
                 plan.listSources(),
                 stagedOutput,
+                new StagedRowConverter(
+                    stagedOutput, spills, context.platform().scheduler().getReadAheadExecutor()),
                 context.staleWrites(),
                 this::postReport),
             restorer,
             job.windowBytesByStage());
-    if (deployment.workerIndex() > 0) getParts().publisher().preparePublication();
     earlyCommands.forEach(this::handleCommand);
     earlyCommands.clear();
     IntStream.range(0, plan.getStageCount())
@@ -332,12 +339,10 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
           getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
       case Command.Start start -> startTasks(start.backlogFraction());
       case Command.OpenSink _ -> getParts().publisher().preparePublication();
-      case Command.CheckOutput check -> checkOutput(check.checkpoints());
+      case Command.CheckOutput check -> checkOutput(check);
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check);
-      case Command.BeginPublication begin -> getParts().publisher().beginPublication(begin);
-      case Command.WriteShards write -> getParts().publisher().writeShards(write);
-      case Command.CommitPublication commit -> getParts().publisher().commitPublication(commit);
+      case Command.PublicationCommand step -> getParts().publisher().handleCommand(step);
     }
   }
 
@@ -349,19 +354,14 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     reportIntake();
   }
 
-  private void checkOutput(CheckpointLog log) {
-    Sink sink = getParts().environment().plan().getGraph().sink();
-    loop.runBlocking(
-        () ->
-            retrier.callUntilSuccess(
-                "read " + sink.describeLocation(),
-                () -> {
-                  OutputCheck.checkOffsets(
-                      sink, OutputCheck.checkNotAhead(sink, getId().jobId(), log), objects, log);
-                  return true;
-                }),
-        _ -> sendReport(new Report.OutputChecked(getId())),
-        thrown -> handleFailure(Failure.classifyFailure("read the output", thrown)));
+  private void checkOutput(Command.CheckOutput check) {
+    new AttemptOutputCheck(check, loop, () -> sendReport(new Report.OutputChecked(getId())))
+        .checkSinks(
+            listSinks(getParts().environment().plan()), objects, retrier, this::handleFailure);
+  }
+
+  private List<NamedSink> listSinks(ExecutionPlan plan) {
+    return plan.getGraph().listSinks(deployment.shape().getOutput().listSinkNames());
   }
 
   private void triggerCheckpoint(Command.Trigger trigger) {

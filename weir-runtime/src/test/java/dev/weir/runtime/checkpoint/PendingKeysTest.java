@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.StateHandle;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,13 +24,17 @@ final class PendingKeysTest {
     OperatorSnapshot operator =
         new OperatorSnapshot(
             "count", 0, List.of(handle), null, predatesScans ? null : List.of(), HeldRecords.NONE);
+    JobShape shape =
+        new JobShape(
+            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null);
     CheckpointManifest manifest =
-        new CheckpointManifest("job", 5, null, null, List.of(), List.of(operator), List.of());
+        new CheckpointManifest("job", 5, null, shape, List.of(), List.of(operator), List.of());
     CheckpointRef ref = manifest.createRef("data/manifest", 0);
-    CheckpointLog log = CheckpointLog.EMPTY.withRestorePoint(ref);
+    CheckpointLog log =
+        new CheckpointLog(6, ref, List.of(), hasCheckpoint ? ref : null, List.of(), Map.of());
     JobRecord job =
         JobRecord.createEmpty("name", "job", 1)
-            .withCheckpoints(hasCheckpoint ? log.withPublished(ref) : log)
+            .withCheckpoints(log)
             .withOrigin(hasOrigin ? new JobRecord.Origin("parent", 5, false) : null);
 
     assertThat(manifest.resolvePendingKeys(job).hasPendingKeys()).isEqualTo(expected);

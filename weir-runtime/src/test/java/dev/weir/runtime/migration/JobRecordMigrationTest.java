@@ -46,7 +46,11 @@ final class JobRecordMigrationTest {
 
     assertThat(record.spec().isPending(JobSpec.Action.STOP)).isTrue();
     assertThat(record.requests().findAccepted("e")).isEmpty();
-    assertThat(record.withPublished(record.checkpoints().saved()).requests().findAccepted("e"))
+    assertThat(
+            record
+                .withPublished(record.checkpoints().withPublished("default", null))
+                .requests()
+                .findAccepted("e"))
         .contains(new RequestLog.Accepted("e", 7));
   }
 

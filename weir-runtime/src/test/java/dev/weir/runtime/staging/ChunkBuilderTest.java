@@ -34,7 +34,7 @@ class ChunkBuilderTest {
     return IntStream.range(0, SHARD_COUNT)
         .mapToObj(
             index ->
-                new ChunkBuilder<>(UNUSED_SINK, schema, 1, SHARD_COUNT, index)
+                new ChunkBuilder<>(UNUSED_SINK::createEncoder, schema, 1, SHARD_COUNT, index)
                     .gatherSparseChunks(
                         List.of(new Chunk(new Shard("rows", index), new byte[byteCount], 1))))
         .map(chunks -> chunks.getFirst().shard().index())

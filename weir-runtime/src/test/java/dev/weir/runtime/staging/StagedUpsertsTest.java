@@ -57,7 +57,8 @@ class StagedUpsertsTest {
       IntakeGate gate = new IntakeGate(Long.MAX_VALUE, () -> {});
       stager =
           new OutputStager<>(
-              new StagingContext(sink, Map.of("rows", 1), 1, 1, gate, spills, output),
+              new StagingContext(
+                  sink::createEncoder, Map.of("rows", 1), 1, 1, gate, spills, output),
               new OutputSchema<>(
                   "rows", FORMAT, FORMAT.findColumns(List.of("key", "period")), true),
               0,

@@ -439,7 +439,9 @@ final class JobPreparerTest {
 
   private void saveCheckpoint(String name, CheckpointManifest manifest) throws IOException {
     jobObjects.putObject(name, CheckpointManifest.FORMAT.encodeDocument(manifest));
-    record = record.withCheckpoints(CheckpointLog.EMPTY.withSaved(manifest.createRef(name, 0)));
+    record =
+        record.withCheckpoints(
+            CheckpointLog.EMPTY.withSaved(manifest.createRef(name, 0), manifest));
   }
 
   private CheckpointManifest decodeManifest() throws IOException {

@@ -14,6 +14,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -61,6 +62,8 @@ public final class SimulatedSink implements Sink {
   private Consumer<Publication> publicationObserver = _ -> {};
   private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
   private Consumer<CommitRecord> writeObserver = _ -> {};
+  private Duration commitInterval = Duration.ZERO;
+  private String location = "the simulated output";
   private int sessionCount;
   private boolean refusesCommits;
   private boolean abortsNextRows;
@@ -99,6 +102,30 @@ public final class SimulatedSink implements Sink {
     refusesCommits = refuses;
   }
 
+  public void setLocation(String newLocation) {
+    location = newLocation;
+  }
+
+  public void setCommitInterval(Duration interval) {
+    commitInterval = interval;
+  }
+
+  @Override
+  public Duration getCommitInterval() {
+    return commitInterval;
+  }
+
+  /** Returns the checkpoints after the last publication for which a commit was called. */
+  public List<Long> listTriedCheckpoints() {
+    long published = publications.isEmpty() ? 0 : publications.getLast().commit().checkpoint();
+    return transactions.stream()
+        .filter(transaction -> transaction.isCommitCalled)
+        .map(transaction -> transaction.commit.checkpoint())
+        .filter(checkpoint -> checkpoint > published)
+        .distinct()
+        .toList();
+  }
+
   public RemoteService getService() {
     return service;
   }
@@ -118,7 +145,7 @@ public final class SimulatedSink implements Sink {
 
   @Override
   public String describeLocation() {
-    return "the simulated output";
+    return location;
   }
 
   @Override

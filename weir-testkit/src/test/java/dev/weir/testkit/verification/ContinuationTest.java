@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.state.storage.ObjectNames;
@@ -201,7 +203,14 @@ final class ContinuationTest {
     CheckpointRef ref =
         new CheckpointRef(
             saved.checkpoint(), null, saved.manifestObject(), saved.triggerEpochMillis());
-    CheckpointLog log = record.checkpoints().withPublished(ref).withRestorePoint(ref);
+    CheckpointLog log =
+        new CheckpointLog(
+            record.checkpoints().nextCheckpoint(),
+            ref,
+            List.of(),
+            ref,
+            record.checkpoints().savepoints(),
+            Map.of(Sinks.DEFAULT_NAME, new SinkPosition(ref, 0, null)));
     SimulatedCluster copy = run.createCopy();
     Map<String, MetadataStore.Entry> entries = new HashMap<>(copy.getMetadata().createBackup());
     entries.put(

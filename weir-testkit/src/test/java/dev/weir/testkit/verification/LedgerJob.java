@@ -12,6 +12,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
 import dev.weir.api.source.Source;
@@ -80,7 +81,12 @@ final class LedgerJob {
 
   static Pipeline buildPipeline(
       Options options, List<? extends Source<Payment>> sources, Sink sink) {
-    Pipeline pipeline = new Pipeline(sink);
+    return buildPipeline(options, sources, new Sinks(sink));
+  }
+
+  static Pipeline buildPipeline(
+      Options options, List<? extends Source<Payment>> sources, Sinks sinks) {
+    Pipeline pipeline = new Pipeline(sinks);
     EventTime<Payment> eventTime =
         EventTime.fromClock(Payment::time, Duration.ofMillis(ALLOWED_DELAY_MILLIS))
             .withClockLimits(Duration.ofMillis(MAX_CLOCK_JUMP_MILLIS), Duration.ofDays(1))

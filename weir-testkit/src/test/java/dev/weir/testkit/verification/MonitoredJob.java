@@ -4,6 +4,7 @@ import static dev.weir.testkit.verification.Checks.checkThat;
 
 import dev.weir.api.Pipeline;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Sinks;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.Publication;
@@ -13,6 +14,8 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One {@link LedgerJob} with its own sink, and the checkers that observe it. */
 final class MonitoredJob {
@@ -26,6 +29,11 @@ final class MonitoredJob {
   /** The job whose savepoint this one may start from, or null. */
   private final MonitoredJob parent;
 
+  /** The sinks besides {@link #sink}, by name. */
+  private final Map<String, SimulatedSink> otherSinks = new TreeMap<>();
+
+  private Sinks sinks;
+  private SinksChecker sinksChecker;
   private OutputChecker outputChecker;
 
   MonitoredJob(
@@ -39,11 +47,45 @@ final class MonitoredJob {
     this.sources = sources;
     this.parent = parent;
     sink = cluster.addSink(settings.sink());
+    sinks = new Sinks(sink);
     storageChecker = new StorageChecker(cluster.getStoredObjects());
     protocolChecker = new ProtocolChecker(cluster, name, storageChecker);
     sink.setTransactionObserver(protocolChecker::checkTransaction);
     sink.setWriteObserver(protocolChecker::checkWrite);
     sink.setPublicationObserver(this::checkPublication);
+  }
+
+  /** Must precede the first save of a job that has, or will have, several sinks. */
+  void expectSeveralSinks(SimulatedCluster cluster) {
+    if (sinksChecker != null) return;
+    sinksChecker = new SinksChecker(cluster.getLoop(), createModel());
+    sinksChecker.addSink(Sinks.DEFAULT_NAME, sink);
+    protocolChecker.setSinksChecker(sinksChecker);
+  }
+
+  /** Gives {@code streams} a sink of their own in the pipelines that are built from now on. */
+  SimulatedSink addSink(
+      SimulatedCluster cluster, SimulatedSink.Settings sinkSettings, String... streams) {
+    expectSeveralSinks(cluster);
+    SimulatedSink added = cluster.addSink(sinkSettings);
+    added.setLocation("the simulated output of " + streams[0]);
+    added.setTransactionObserver(protocolChecker::checkTransaction);
+    sinksChecker.addSink(streams[0], added);
+    otherSinks.put(streams[0], added);
+    for (String stream : streams) sinks = sinks.withSink(stream, added);
+    return added;
+  }
+
+  Sinks getSinks() {
+    return sinks;
+  }
+
+  void setSinkLimits(long maxBacklog, long maxCombinedRows) {
+    sinks = sinks.withLimits(maxBacklog, maxCombinedRows);
+  }
+
+  List<SimulatedSink> listSinks() {
+    return Stream.concat(Stream.of(sink), otherSinks.values().stream()).toList();
   }
 
   String getName() {
@@ -67,7 +109,11 @@ final class MonitoredJob {
   }
 
   Pipeline buildPipeline() {
-    return LedgerJob.buildPipeline(settings.job(), sources, sink);
+    return buildPipeline(sinks);
+  }
+
+  Pipeline buildPipeline(Sinks pipelineSinks) {
+    return LedgerJob.buildPipeline(settings.job(), sources, pipelineSinks);
   }
 
   private void checkPublication(Publication publication) {
@@ -88,7 +134,12 @@ final class MonitoredJob {
     return model;
   }
 
+  /** Returns the last commit record of the default sink. */
   Optional<CommitRecord> findLastCommit() {
+    return findLastCommit(sink);
+  }
+
+  static Optional<CommitRecord> findLastCommit(SimulatedSink sink) {
     List<Publication> publications = sink.getPublications();
     return publications.isEmpty() ? Optional.empty() : Optional.of(publications.getLast().commit());
   }
@@ -97,7 +148,12 @@ final class MonitoredJob {
    * Returns whether the visible output covers each partition up to its offset in {@code offsets}.
    */
   boolean coversOffsets(Map<String, Long> offsets) {
-    Map<String, Long> visibleOffsets = findLastCommit().map(CommitRecord::offsets).orElse(Map.of());
+    return coversOffsets(sink, offsets);
+  }
+
+  static boolean coversOffsets(SimulatedSink sink, Map<String, Long> offsets) {
+    Map<String, Long> visibleOffsets =
+        findLastCommit(sink).map(CommitRecord::offsets).orElse(Map.of());
     return offsets.entrySet().stream()
         .allMatch(entry -> visibleOffsets.getOrDefault(entry.getKey(), -1L) >= entry.getValue());
   }
@@ -107,12 +163,16 @@ final class MonitoredJob {
     if (status.state() != JobState.FINISHED) {
       return !settings.isBounded()
           && status.state() == JobState.RUNNING
-          && coversOffsets(endOffsets);
+          && listSinks().stream().allMatch(each -> coversOffsets(each, endOffsets));
     }
     checkThat(
         settings.isBounded()
-            && coversOffsets(endOffsets)
-            && findLastCommit().orElseThrow().finished().size() == endOffsets.size(),
+            && listSinks().stream()
+                .allMatch(
+                    each ->
+                        coversOffsets(each, endOffsets)
+                            && findLastCommit(each).orElseThrow().finished().size()
+                                == endOffsets.size()),
         "P4: the job finished with %s, expected the offsets %s",
         findLastCommit(),
         endOffsets);

@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static dev.weir.testkit.verification.Checks.checkThat;
 
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobDefinition;
@@ -15,6 +16,7 @@ import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.EventLoop;
 import dev.weir.testkit.simulation.SeededRandom;
 import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -113,8 +115,7 @@ final class Operator {
         .isPresent();
   }
 
-  private JobSubmission createSubmission(
-      int parallelism, String workingDirectory, SavepointOrigin origin) {
+  JobSubmission createSubmission(int parallelism, String workingDirectory, SavepointOrigin origin) {
     return new JobSubmission(
         name,
         new JobDefinition(
@@ -152,13 +153,16 @@ final class Operator {
 
   /** A job that has no checkpoint of its own yet stops with the one that it was submitted with. */
   private void checkPublished(long savepoint) {
-    checkThat(
-        job.findLastCommit()
-            .map(commit -> commit.checkpoint() >= savepoint)
-            .orElse(savepoint == 0 || job.getParent() != null),
-        "The job stopped with savepoint %d, but the sink has %s",
-        savepoint,
-        job.findLastCommit());
+    for (SimulatedSink sink : job.listSinks()) {
+      Optional<CommitRecord> lastCommit = MonitoredJob.findLastCommit(sink);
+      checkThat(
+          lastCommit
+              .map(commit -> commit.checkpoint() >= savepoint)
+              .orElse(savepoint == 0 || job.getParent() != null),
+          "The job stopped with savepoint %d, but a sink has %s",
+          savepoint,
+          lastCommit);
+    }
   }
 
   private void deleteSavepoint() {

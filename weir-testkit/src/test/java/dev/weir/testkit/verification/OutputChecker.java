@@ -57,7 +57,7 @@ final class OutputChecker {
   }
 
   /** Checks that an account's updates stay in one shard, in the order of each log. */
-  private void checkOrder(Shard shard, List<List<Object>> rows) {
+  void checkOrder(Shard shard, List<List<Object>> rows) {
     if (!shard.stream().equals("updates")) return;
     for (List<Object> row : rows) {
       int firstShard = shardsByAccount.computeIfAbsent(row.getFirst(), _ -> shard.index());

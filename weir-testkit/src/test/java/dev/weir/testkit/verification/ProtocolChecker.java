@@ -65,6 +65,9 @@ final class ProtocolChecker {
   /** The saved checkpoints that the sink does not have, oldest first. */
   private final Queue<CheckpointManifest> unpublished = new ArrayDeque<>();
 
+  /** Checks the publications instead of this class, if the job has several sinks. */
+  private SinksChecker sinksChecker;
+
   private JobRecord job;
   private long publishedCheckpoint;
   private long originCheckpoint;
@@ -82,6 +85,10 @@ final class ProtocolChecker {
             loop.failSimulation(failure); // The sender might catch it.
           }
         });
+  }
+
+  void setSinksChecker(SinksChecker checker) {
+    sinksChecker = checker;
   }
 
   List<CommitRecord> getSavedCommits() {
@@ -148,6 +155,10 @@ final class ProtocolChecker {
       if (after.checkpoint() > before.checkpoint()) checkSave(previous.epoch(), manifest);
       else checkRestorePoint(storage.readManifest(previous, before), manifest);
     }
+    if (sinksChecker != null) {
+      sinksChecker.checkRecord(next);
+      return;
+    }
     checkThat(
         next.checkpoints().getPublishedNumber() <= publishedCheckpoint,
         "P2: %s is recorded as published, but the sink has checkpoint %d",
@@ -192,8 +203,12 @@ final class ProtocolChecker {
         epoch,
         nodes,
         attempt.placement);
-    unpublished.add(manifest);
     savedCommits.add(manifest.createCommitRecord(epoch));
+    if (sinksChecker != null) {
+      sinksChecker.checkSave(manifest);
+      return;
+    }
+    unpublished.add(manifest);
     checkThat(
         unpublished.size() <= MAX_UNPUBLISHED_COUNT,
         "P4: %d checkpoints are unpublished",

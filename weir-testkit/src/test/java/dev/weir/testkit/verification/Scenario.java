@@ -3,11 +3,13 @@ package dev.weir.testkit.verification;
 import static dev.weir.testkit.verification.Checks.checkThat;
 
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Sinks;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.testkit.simulation.EventLoop;
 import dev.weir.testkit.simulation.FaultInjector;
 import dev.weir.testkit.simulation.SeededRandom;
 import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,8 +51,11 @@ final class Scenario {
   /** One in this many seeds runs a {@link TableScenario}. It is coprime to the period above. */
   private static final int TABLE_PERIOD = 13;
 
-  /** This seed and all higher ones run a {@link TableScenario}. */
+  /** This seed and all higher ones, up to the first sink seed, run a {@link TableScenario}. */
   private static final long FIRST_TABLE_SEED = 2_000_000_000;
+
+  /** This seed and all higher ones have three sinks, which are down in turn. */
+  static final long FIRST_SINK_SEED = 3_000_000_000L;
 
   private final EventLoop loop;
   private final SeededRandom random;
@@ -77,20 +82,25 @@ final class Scenario {
       settings = settings.drawLargeCluster(loop.getRandom());
       loop.getTrace().countEvent("large cluster", settings.cluster());
     }
+    boolean hasSeveralSinks = seed >= FIRST_SINK_SEED;
+    if (hasSeveralSinks) settings = settings.drawSeveralSinks(loop.getRandom());
     loop.getTrace().logEvent("%s", settings);
     try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
       if (seed % 2 == 1) cluster.setMaxRereadBytes(0);
       boolean hasTables = seed % TABLE_PERIOD == TABLE_PERIOD - 1 || seed >= FIRST_TABLE_SEED;
-      loop.runScenario(
-          hasTables
-              ? new TableScenario(cluster, settings)::runPhases
-              : new Scenario(cluster, settings)::runPhases);
+      if (hasTables && !hasSeveralSinks) {
+        loop.runScenario(new TableScenario(cluster, settings)::runPhases);
+      } else {
+        Scenario scenario = new Scenario(cluster, settings);
+        loop.runScenario(() -> scenario.runPhases(hasSeveralSinks));
+      }
     }
     return loop.getTrace();
   }
 
-  private void runPhases() {
+  private void runPhases(boolean hasSeveralSinks) {
     MonitoredJob firstJob = startJob("first", 0, null);
+    if (hasSeveralSinks) addSinks(firstJob);
     if (settings.hasSecondJob()) {
       startJob(
           "second",
@@ -115,6 +125,35 @@ final class Scenario {
     if (settings.hasFaults() && random.drawChance(0.25))
       loop.sleepFor(FaultInjector.getMaxFaultDuration().toNanos());
     checkLeaks(cluster, settings, jobsByName.values());
+  }
+
+  /** The lag checks watch the default sink, so only a scenario without them takes it down. */
+  private void addSinks(MonitoredJob job) {
+    job.addSink(cluster, ScenarioSettings.drawSink(random), "accounts");
+    job.addSink(cluster, ScenarioSettings.drawSink(random), "branch-windows", "branches")
+        .setCommitInterval(Duration.ofSeconds(random.drawElement(List.of(0, 2, 10))));
+    boolean checksLag =
+        settings.isSteady() && (!settings.hasFaults() || settings.isLightLiveLoad());
+    job.setSinkLimits(
+        checksLag || random.nextBoolean() ? Sinks.DEFAULT_MAX_BACKLOG : random.nextInt(2, 50),
+        random.nextBoolean() ? Sinks.DEFAULT_MAX_COMBINED_ROWS : random.nextInt(1, 500));
+    long durationNanos = settings.duration().toNanos();
+    for (SimulatedSink sink : job.listSinks().stream().skip(checksLag ? 1 : 0).toList()) {
+      long outageNanos = random.nextLong(durationNanos);
+      Runnable outage =
+          () -> {
+            loop.getTrace().countEvent("sink outage", outageNanos);
+            for (int index = 0; index < settings.cluster().workerCount(); index++)
+              sink.getService().startOutage("worker" + index, outageNanos);
+          };
+      // A submission needs all sinks.
+      loop.scheduleAction(
+          random.nextLong(durationNanos),
+          () -> {
+            if (job.findLastCommit().isPresent()) outage.run();
+          });
+      loop.scheduleAction(random.nextLong(durationNanos), sink::abortNextRows);
+    }
   }
 
   private MonitoredJob startJob(String name, long delayNanos, MonitoredJob parent) {

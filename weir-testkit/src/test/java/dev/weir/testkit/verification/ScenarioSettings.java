@@ -91,6 +91,33 @@ record ScenarioSettings(
         hasOperations);
   }
 
+  /** Returns these settings for one job, often with enough checkpoints to fill the job's record. */
+  ScenarioSettings drawSeveralSinks(SeededRandom random) {
+    return new ScenarioSettings(
+        cluster,
+        job,
+        parallelism,
+        minWorkerCount,
+        random.nextBoolean() ? random.nextLong(150, 400) : checkpointIntervalMillis,
+        duration,
+        isBounded,
+        sourceCount,
+        partitionCount,
+        addedPartitionCount,
+        entryCount,
+        accountCount,
+        sink,
+        hasClockJumps,
+        /* hasSecondJob= */ false,
+        hasFaults && random.drawChance(0.8),
+        hasOperations);
+  }
+
+  static SimulatedSink.Settings drawSink(SeededRandom random) {
+    return new SimulatedSink.Settings(
+        random.nextInt(1, 4), random.drawChance(0.6), random.drawElement(List.of(1, 1, 100, 1000)));
+  }
+
   static ScenarioSettings drawSettings(SeededRandom random) {
     int workerCount = random.drawElement(List.of(1, 2, 2, 2, 3, 3, 3, 4));
     boolean isBounded = random.drawChance(0.3);
@@ -128,10 +155,7 @@ record ScenarioSettings(
         !isBounded && random.drawChance(0.3) ? random.nextInt(1, 3) : 0,
         isHeavy ? random.nextInt(MIN_HEAVY_ENTRY_COUNT, 3000) : random.nextInt(10, 120),
         (int) random.drawLogUniform(3, isHeavy ? 2000 : 100),
-        new SimulatedSink.Settings(
-            random.nextInt(1, 4),
-            random.drawChance(0.6),
-            random.drawElement(List.of(1, 1, 100, 1000))),
+        drawSink(random),
         random.drawChance(0.1),
         random.drawChance(0.1),
         random.drawChance(0.93),

@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.sink.Sinks;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.protocol.Placement;
@@ -34,6 +35,9 @@ final class ScriptedRun {
   final MonitoredJob job;
   final Operator operator;
   final Map<String, MonitoredJob> otherJobsByName = new TreeMap<>();
+
+  /** The versions of {@link #job} that have other sinks than its latest. */
+  final Map<String, Sinks> sinksByWorkingDirectory = new TreeMap<>();
 
   private ScriptedRun(SimulatedCluster cluster, ScenarioSettings settings) {
     this.cluster = cluster;
@@ -92,12 +96,19 @@ final class ScriptedRun {
   }
 
   static void runSeeds(ScenarioSettings settings, Consumer<ScriptedRun> script) {
+    runSeeds(settings, _ -> {}, script);
+  }
+
+  /** Runs {@code setup} before the job starts. */
+  static void runSeeds(
+      ScenarioSettings settings, Consumer<ScriptedRun> setup, Consumer<ScriptedRun> script) {
     for (long seed = 0; seed < SEED_COUNT; seed++) {
       EventLoop loop = new EventLoop(seed, false);
       try (SimulatedCluster cluster = new SimulatedCluster(loop, settings.cluster())) {
         ScriptedRun run = new ScriptedRun(cluster, settings);
         loop.runScenario(
             () -> {
+              setup.accept(run);
               run.startJob();
               script.accept(run);
             });
@@ -123,6 +134,8 @@ final class ScriptedRun {
     cluster.startNodes(
         (_, arguments) -> {
           String name = arguments.getRequiredSetting(Scenario.JOB_FLAG);
+          Sinks sinks = sinksByWorkingDirectory.get(arguments.resolvePath("").toString());
+          if (sinks != null) return job.buildPipeline(sinks);
           return otherJobsByName.getOrDefault(name, job).buildPipeline();
         });
     waitForOutputOfAllWorkers();

@@ -60,6 +60,21 @@ final class SimulationTest {
   }
 
   @Test
+  void keepsPromisesWithSeveralSinks() {
+    SeedRunner.Report report = SeedRunner.runSeeds(Scenario.FIRST_SINK_SEED, 90, 5);
+
+    assertThat(report.failures()).as("failed seeds; see scripts/simulate --trace SEED").isEmpty();
+    assertThat(report.eventCounts())
+        .containsKeys(
+            "sink outage",
+            "combined publication",
+            "backlog in a manifest",
+            "fenced sink write",
+            "spilled-combined",
+            "lag check");
+  }
+
+  @Test
   void reproducesSeedExactly() {
     long[] hashes = computeTraceHashes();
 

@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotRoot;
@@ -82,14 +83,16 @@ final class StorageChecker {
     List<CheckpointRef> restorable = new ArrayList<>(log.savepoints());
     if (log.saved() != null) restorable.add(log.saved());
     if (log.published() != null) restorable.add(log.published());
-    restorable.addAll(log.unpublished());
+    log.unpublished().stream()
+        .filter(ref -> ref.checkpoint() > log.getPublishedNumber())
+        .forEach(restorable::add);
     for (CheckpointRef checkpoint : restorable) {
       names.add(checkpoint.manifestObject());
       readManifest(job, checkpoint)
           .streamHandles()
           .forEach(handle -> names.addAll(listStateObjects(job, handle)));
     }
-    for (CheckpointRef checkpoint : log.unpublished()) {
+    for (CheckpointRef checkpoint : listBacklog(job)) {
       names.add(checkpoint.manifestObject());
       readManifest(job, checkpoint).output().forEach(part -> names.add(part.object()));
     }
@@ -99,6 +102,26 @@ final class StorageChecker {
       checkThat(objects.containsObject(name), "P1: the referenced object %s is missing", name);
       neededNames.add(name);
     }
+  }
+
+  /** Returns all checkpoints that some sink lacks. */
+  private List<CheckpointRef> listBacklog(JobRecord job) {
+    List<CheckpointRef> backlog = new ArrayList<>();
+    long first =
+        job.checkpoints().sinks().values().stream()
+            .filter(SinkPosition::isBehind)
+            .mapToLong(SinkPosition::firstUnpublished)
+            .min()
+            .orElse(0);
+    List<CheckpointRef> refs = job.checkpoints().unpublished();
+    while (!refs.isEmpty()) {
+      refs.stream().filter(ref -> ref.checkpoint() >= first).forEach(backlog::add);
+      refs =
+          refs.getFirst().checkpoint() > first
+              ? readManifest(job, refs.getFirst()).backlog()
+              : List.of();
+    }
+    return backlog;
   }
 
   /**

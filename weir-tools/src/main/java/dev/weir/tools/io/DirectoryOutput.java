@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Output with one subdirectory for each checkpoint. */
@@ -29,10 +30,10 @@ record DirectoryOutput(Path directory) implements OutputReader {
   }
 
   @Override
-  public List<Split> listSplits(List<Commit> commits) throws IOException {
+  public List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) throws IOException {
     List<Split> splits = new ArrayList<>();
     for (Commit commit : commits) {
-      for (RowStream stream : RowStream.values()) {
+      for (RowStream stream : streams) {
         for (Path file :
             LineFiles.listEntries(resolveCheckpoint(commit).resolve(stream.getName()))) {
           splits.add(

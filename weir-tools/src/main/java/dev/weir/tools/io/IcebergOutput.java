@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.iceberg.ContentFile;
@@ -83,10 +84,9 @@ public final class IcebergOutput implements OutputReader, AutoCloseable {
   }
 
   @Override
-  public List<Split> listSplits(List<Commit> commits) throws IOException {
+  public List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) throws IOException {
     List<Split> splits = new ArrayList<>();
-    for (RowStream stream : RowStream.values())
-      splits.addAll(catalog.runOperation(() -> listSplits(stream)));
+    for (RowStream stream : streams) splits.addAll(catalog.runOperation(() -> listSplits(stream)));
     return splits;
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -24,9 +25,9 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
   }
 
   @Override
-  public List<Split> listSplits(List<Commit> commits) {
+  public List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) {
     List<Split> splits = new ArrayList<>();
-    for (RowStream stream : RowStream.values()) {
+    for (RowStream stream : streams) {
       KafkaLocation topic = prefix.resolveTopic(stream.getName());
       IntStream.range(0, topic.countPartitions())
           .forEach(

@@ -3,7 +3,9 @@ package dev.weir.tools.io;
 import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,12 @@ public interface OutputReader {
   /**
    * Returns splits that hold at least the rows of {@code commits}, in the same order at each call.
    */
-  List<Split> listSplits(List<Commit> commits) throws IOException;
+  default List<Split> listSplits(List<Commit> commits) throws IOException {
+    return listSplits(commits, EnumSet.allOf(RowStream.class));
+  }
+
+  /** Is like {@link #listSplits(List)} for some streams, which the output need not have. */
+  List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) throws IOException;
 
   /** Returns whether a billing row replaces the earlier ones of its key. */
   default boolean keepsOnlyLatestBilling() {

@@ -14,9 +14,9 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Output in the tables of one PostgreSQL schema. The driver reads {@code ~/.pgpass} unless {@code
@@ -24,6 +24,8 @@ import java.util.stream.Stream;
  */
 final class PostgresOutput implements OutputReader {
   private static final int FETCH_SIZE = 10_000;
+
+  private static final String UNDEFINED_TABLE = "42P01";
 
   private final String jdbcUrl;
   private final Properties properties = new Properties();
@@ -63,13 +65,14 @@ final class PostgresOutput implements OutputReader {
     scanQuery(
         "SELECT commit_record::text, checkpoint FROM %s.weir_commits ORDER BY checkpoint"
             .formatted(quotedSchema),
+        /* mayLackTable= */ false,
         (json, _) -> commits.add(Commit.parseJson(json)));
     return commits;
   }
 
   @Override
-  public List<Split> listSplits(List<Commit> commits) {
-    return Stream.of(RowStream.values()).map(this::createSplit).toList();
+  public List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) {
+    return streams.stream().map(this::createSplit).toList();
   }
 
   @Override
@@ -94,10 +97,13 @@ final class PostgresOutput implements OutputReader {
             .formatted(fields, quotedSchema, stream.getName(), order);
     return action ->
         scanQuery(
-            query, (json, checkpoint) -> action.accept(Row.parseJson(stream, json), checkpoint));
+            query,
+            /* mayLackTable= */ true,
+            (json, checkpoint) -> action.accept(Row.parseJson(stream, json), checkpoint));
   }
 
-  private void scanQuery(String query, ObjLongConsumer<byte[]> action) throws IOException {
+  private void scanQuery(String query, boolean mayLackTable, ObjLongConsumer<byte[]> action)
+      throws IOException {
     try (Connection connection = DriverManager.getConnection(jdbcUrl, properties);
         Statement statement = connection.createStatement()) {
       connection.setAutoCommit(false); // The driver streams rows only inside a transaction.
@@ -107,6 +113,8 @@ final class PostgresOutput implements OutputReader {
           action.accept(rows.getString(1).getBytes(StandardCharsets.UTF_8), rows.getLong(2));
       }
     } catch (SQLException exception) {
+      // The schema has only the tables of its sink's streams.
+      if (UNDEFINED_TABLE.equals(exception.getSQLState()) && mayLackTable) return;
       throw new IOException(
           "Cannot read %s: %s".formatted(jdbcUrl, exception.getMessage()), exception);
     }

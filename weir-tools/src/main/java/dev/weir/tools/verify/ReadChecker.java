@@ -7,6 +7,7 @@ import dev.weir.tools.io.Commit;
 import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.Row;
 import dev.weir.tools.io.RowStream;
+import dev.weir.tools.io.SinkOutput;
 import dev.weir.tools.io.VerificationException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,7 +18,9 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,33 +102,49 @@ public final class ReadChecker {
   }
 
   /** Returns the number of answers, or throws a {@link VerificationException}. */
-  public synchronized long checkAnswers(OutputReader output) throws IOException {
-    List<Commit> commits = output.readCommits();
+  public long checkAnswers(OutputReader output) throws IOException {
+    return checkAnswers(List.of(new SinkOutput(output)));
+  }
+
+  /** Some sink must have each answer's checkpoint. A stream is compared if its own sink has it. */
+  public synchronized long checkAnswers(List<SinkOutput> sinks) throws IOException {
+    Set<Long> checkpoints = new HashSet<>();
+    for (SinkOutput sink : sinks) checkpoints.addAll(compareSink(sink));
+    List<Answer> answers = answersByMeter.values().stream().flatMap(List::stream).toList();
+    for (Answer answer : answers) {
+      if (!checkpoints.contains(answer.checkpoint())) {
+        throw new VerificationException(
+            "a read named checkpoint=%d, which has no commit record"
+                .formatted(answer.checkpoint()));
+      }
+    }
+    return answers.size();
+  }
+
+  /** Returns the checkpoints of the sink's commit records. */
+  private Set<Long> compareSink(SinkOutput sink) throws IOException {
+    List<Commit> commits = sink.reader().readCommits();
     Set<Long> checkpoints = commits.stream().map(Commit::checkpoint).collect(Collectors.toSet());
-    Map<Long, List<PublishedRow>> rowsByMeter = readRows(output, commits);
-    long answerCount = 0;
+    Set<RowStream> streams = EnumSet.of(RowStream.BILLING, RowStream.USAGE);
+    streams.retainAll(sink.streams());
+    Map<Long, List<PublishedRow>> rowsByMeter =
+        readRows(sink.reader().listSplits(commits, streams));
     for (Map.Entry<Long, List<Answer>> meter : answersByMeter.entrySet()) {
       List<PublishedRow> rows = rowsByMeter.getOrDefault(meter.getKey(), List.of());
       for (Answer answer : meter.getValue()) {
-        if (!checkpoints.contains(answer.checkpoint())) {
-          throw new VerificationException(
-              "a read named checkpoint=%d, which has no commit record"
-                  .formatted(answer.checkpoint()));
-        }
-        for (RowStream stream : List.of(RowStream.BILLING, RowStream.USAGE))
-          compareRows(meter.getKey(), answer, stream, rows, output.keepsOnlyLatestBilling());
-        answerCount++;
+        if (!checkpoints.contains(answer.checkpoint())) continue;
+        for (RowStream stream : streams)
+          compareRows(meter.getKey(), answer, stream, rows, sink.reader().keepsOnlyLatestBilling());
       }
     }
-    return answerCount;
+    return checkpoints;
   }
 
   /** Returns the rows of the meters that were read, in the order of their checkpoints. */
-  private Map<Long, List<PublishedRow>> readRows(OutputReader output, List<Commit> commits)
-      throws IOException {
+  private Map<Long, List<PublishedRow>> readRows(List<OutputReader.Split> splits) {
     Map<Long, List<PublishedRow>> rowsByMeter = new ConcurrentHashMap<>();
     answersByMeter.keySet().forEach(meterId -> rowsByMeter.put(meterId, new ArrayList<>()));
-    output.listSplits(commits).parallelStream().forEach(split -> scanSplit(split, rowsByMeter));
+    splits.parallelStream().forEach(split -> scanSplit(split, rowsByMeter));
     // The sort is stable, and a key's rows of one checkpoint are in one split.
     rowsByMeter
         .values()

@@ -96,13 +96,13 @@ final class SavedBills {
         scanCommits.stream().map(Commit::checkpoint).collect(Collectors.toSet());
     Queue<long[]> parts = new ConcurrentLinkedQueue<>();
     List<ParallelTasks.Task> tasks = new ArrayList<>();
-    for (OutputReader.Split split : output.listSplits(scanCommits)) {
+    for (OutputReader.Split split : output.listSplits(scanCommits, Set.of(RowStream.BILLING))) {
       tasks.add(
           () -> {
             LongStream.Builder hashes = LongStream.builder();
             split.scanRows(
                 (row, checkpoint) -> {
-                  if (row.getStream() == RowStream.BILLING && checkpoints.contains(checkpoint))
+                  if (checkpoints.contains(checkpoint))
                     hashes.add(computeHash(row.getValue(0), row.getValue(1), checkpoint));
                 });
             parts.add(hashes.build().toArray());

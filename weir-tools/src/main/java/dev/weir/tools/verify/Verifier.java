@@ -8,6 +8,7 @@ import dev.weir.tools.io.OutputReader;
 import dev.weir.tools.io.ParallelTasks;
 import dev.weir.tools.io.Row;
 import dev.weir.tools.io.RowStream;
+import dev.weir.tools.io.SinkOutput;
 import dev.weir.tools.io.VerificationException;
 import dev.weir.tools.load.History;
 import java.io.IOException;
@@ -38,6 +39,11 @@ public final class Verifier {
 
   private final InputReader input;
   private final OutputReader output;
+  private final Set<RowStream> streams;
+
+  /** Whether the first of {@link #commits} is that of an earlier sink of the streams. */
+  private final boolean isContinued;
+
   private final Rules rules;
   private final InitialState initialState;
   private final SavedBills savedBills;
@@ -67,16 +73,34 @@ public final class Verifier {
       @Nullable History history,
       int threadCount)
       throws IOException {
+    this(input, new SinkOutput(output), null, rules, history, threadCount);
+  }
+
+  /**
+   * Checks only the streams of {@code sink}, which continue those of the commit {@code origin}, if
+   * there is one.
+   */
+  public Verifier(
+      InputReader input,
+      SinkOutput sink,
+      @Nullable Commit origin,
+      Rules rules,
+      @Nullable History history,
+      int threadCount)
+      throws IOException {
     this.input = input;
-    this.output = output;
+    output = sink.reader();
+    streams = sink.streams();
+    isContinued = origin != null;
     this.rules = rules;
     this.initialState = new InitialState(history, rules);
     this.threadCount = threadCount;
     hasHistory = history != null;
-    commits = output.readCommits();
+    commits = new ArrayList<>(output.readCommits());
     if (commits.isEmpty())
       throw new VerificationException(
           "the output has no commit record: --output is wrong, or the job has published nothing");
+    if (origin != null) commits.addFirst(origin);
     for (int index = 0; index < commits.size(); index++) {
       commitIndexes.put(commits.get(index).checkpoint(), index);
       if (index > 0) checkSuccession(commits.get(index - 1), commits.get(index));
@@ -164,7 +188,7 @@ public final class Verifier {
   }
 
   private long computeCheckHash(String ruleText) {
-    long hash = ruleText.chars().asLongStream().reduce(0, Hashes::addValue);
+    long hash = (ruleText + streams).chars().asLongStream().reduce(0, Hashes::addValue);
     for (Commit commit : commits) {
       hash = Hashes.addValue(hash, commit.checkpoint());
       for (long offset : commit.offsets()) hash = Hashes.addValue(hash, offset);
@@ -219,7 +243,7 @@ public final class Verifier {
           "the last commit record has %d partitions, but the input has %d"
               .formatted(commits.getLast().offsets().size(), partitionCount));
     }
-    savedBills.readOutput(output, threadCount);
+    if (streams.contains(RowStream.BILLING)) savedBills.readOutput(output, threadCount);
     Digest total = new Digest(commits.size());
     List<ParallelTasks.Task> tasks = new ArrayList<>();
     long initialWatermark = initialState.computeWatermark();
@@ -250,7 +274,7 @@ public final class Verifier {
             total.mergeDigest(digest);
           });
     }
-    List<OutputReader.Split> splits = output.listSplits(commits);
+    List<OutputReader.Split> splits = output.listSplits(commits, streams);
     Set<Long> unknownCheckpoints = ConcurrentHashMap.newKeySet();
     for (int index = shardIndex; index < splits.size(); index += shardCount) {
       tasks.add(createOutputTask(splits.get(index), unknownCheckpoints, total, collectors));
@@ -366,7 +390,11 @@ public final class Verifier {
     balances
         .entrySet()
         .removeIf(
-            entry -> entry.getValue() == 0 || entry.getKey().latestCommitIndex() == commits.size());
+            entry ->
+                entry.getValue() == 0
+                    || !streams.contains(entry.getKey().stream())
+                    || (isContinued && entry.getKey().latestCommitIndex() == 0)
+                    || entry.getKey().latestCommitIndex() == commits.size());
     return balances.keySet().stream()
         .sorted(
             Comparator.comparingInt(Digest.Bucket::latestCommitIndex)
@@ -416,7 +444,7 @@ public final class Verifier {
 
   private Summary createSummary(Digest digest, boolean isTrailing) {
     return new Summary(
-        commits.size(),
+        commits.size() - (isContinued ? 1 : 0),
         digest.publishedRecordCount,
         digest.rowCount,
         digest.unpublishedRecordCount,

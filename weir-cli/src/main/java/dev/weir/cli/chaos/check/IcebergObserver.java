@@ -21,6 +21,11 @@ public final class IcebergObserver implements OutputObserver {
   }
 
   @Override
+  public boolean mayCombineCheckpoints() {
+    return true;
+  }
+
+  @Override
   public VisibleOutput pollOutput() throws IOException {
     List<Commit> commits = output.readCommits();
     return readFiles(commits, commits.isEmpty() ? 0 : commits.getLast().checkpoint());

@@ -15,10 +15,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a job's output and metadata in the background, and checks each observation against the
+ * Follows a job's outputs and metadata in the background, and checks each observation against the
  * earlier ones. Every wait ends with the first violation. Thread-safe.
  */
 public final class JobMonitor implements AutoCloseable {
@@ -35,34 +36,44 @@ public final class JobMonitor implements AutoCloseable {
 
   private final MetadataStore metadata;
   private final MetadataHistory history;
-  private final OutputObserver observer;
-  private final Set<Long> checkedCheckpoints = new HashSet<>();
+  private final List<Recording> recordings;
   private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
-  private volatile VisibleOutput visibleOutput = VisibleOutput.EMPTY;
   private volatile boolean isStopped;
 
-  /** Takes ownership of {@code metadata} and {@code observer}. The job must have been submitted. */
-  public JobMonitor(MetadataStore metadata, String jobName, OutputObserver observer) {
+  /**
+   * Takes ownership of {@code metadata} and {@code observers}, one for each sink. The job must have
+   * been submitted.
+   */
+  public JobMonitor(MetadataStore metadata, String jobName, List<OutputObserver> observers) {
     this.metadata = metadata;
     this.history = new MetadataHistory(metadata, jobName);
-    this.observer = observer;
+    recordings = observers.stream().map(Recording::new).toList();
   }
 
   public void startMonitoring() throws InterruptedException {
     waitUntil("the job's metadata", this::pollMetadata);
     threads.add(Thread.ofPlatform().daemon().start(() -> repeatPoll(this::pollMetadata)));
-    threads.add(Thread.ofPlatform().daemon().start(() -> repeatPoll(this::pollOutput)));
+    for (Recording recording : recordings)
+      threads.add(Thread.ofPlatform().daemon().start(() -> repeatPoll(recording::pollOutput)));
   }
 
   public JobRecord getJobRecord() {
     return history.getLatestRecord();
   }
 
-  /** Returns the sum of the offsets in the last visible commit record. */
+  /** Returns the sum of the offsets in the last visible commit record of the slowest sink. */
   public long countPublishedOffsets() {
-    List<Commit> commits = visibleOutput.commits();
-    return commits.isEmpty() ? 0 : commits.getLast().sumOffsets();
+    return findLowestValue(Commit::sumOffsets);
+  }
+
+  /** Returns the minimum over the last commit records of all sinks, or 0 if one has none. */
+  private long findLowestValue(ToLongFunction<Commit> getter) {
+    return recordings.stream()
+        .map(recording -> recording.visibleOutput.commits())
+        .mapToLong(commits -> commits.isEmpty() ? 0 : getter.applyAsLong(commits.getLast()))
+        .min()
+        .orElseThrow();
   }
 
   public String readLeaderName() throws InterruptedException {
@@ -76,16 +87,13 @@ public final class JobMonitor implements AutoCloseable {
     return Objects.requireNonNull(name.get());
   }
 
-  /** Waits until a checkpoint that was triggered after this call is visible. */
+  /** Waits until a checkpoint that was triggered after this call is visible in all sinks. */
   public void waitForProgress() throws InterruptedException {
     waitUntil("the job's metadata", this::pollMetadata);
     long runningCheckpoint = getJobRecord().checkpoints().nextCheckpoint();
     waitUntil(
         "a visible checkpoint after " + runningCheckpoint,
-        () -> {
-          List<Commit> commits = visibleOutput.commits();
-          return !commits.isEmpty() && commits.getLast().checkpoint() > runningCheckpoint;
-        });
+        () -> findLowestValue(Commit::checkpoint) > runningCheckpoint);
   }
 
   /** Waits for {@code condition}, which is not met while it throws an {@link IOException}. */
@@ -110,27 +118,30 @@ public final class JobMonitor implements AutoCloseable {
   }
 
   /**
-   * Ends the recording of a stopped job, compares it with what {@code newObserver} reads now, and
-   * returns it.
+   * Ends the recordings of a stopped job, compares that of {@code sinkIndex} with what {@code
+   * newObserver} reads now, and returns it.
    */
-  public VisibleOutput checkRecording(OutputObserver newObserver)
+  public VisibleOutput checkRecording(int sinkIndex, OutputObserver newObserver)
       throws IOException, InterruptedException {
     stopThreads();
     throwFailure();
     VisibleOutput finalOutput = newObserver.readToEnd();
-    recordOutput(observer.readToEnd());
+    Recording recording = recordings.get(sinkIndex);
+    recording.recordOutput(recording.observer.readToEnd());
+    VisibleOutput visibleOutput = recording.visibleOutput;
     finalOutput.checkCommitsExtend(visibleOutput);
     finalOutput.checkRowsExtend(visibleOutput);
     visibleOutput.checkCommitsExtend(finalOutput);
     history.readRecord();
-    history.checkAllPublished(finalOutput);
+    history.checkAllPublished(
+        finalOutput, recordings.size() > 1 || newObserver.mayCombineCheckpoints());
     return finalOutput;
   }
 
   @Override
   public void close() throws InterruptedException {
     stopThreads();
-    observer.close();
+    recordings.forEach(recording -> recording.observer.close());
     metadata.close();
   }
 
@@ -142,20 +153,31 @@ public final class JobMonitor implements AutoCloseable {
     return true;
   }
 
-  private boolean pollOutput() throws IOException {
-    VisibleOutput previous = visibleOutput;
-    recordOutput(observer.pollOutput());
-    return visibleOutput.equals(previous);
-  }
+  /** What a reader has seen of one sink. */
+  private final class Recording {
+    final OutputObserver observer;
+    final Set<Long> checkedCheckpoints = new HashSet<>();
+    volatile VisibleOutput visibleOutput = VisibleOutput.EMPTY;
 
-  private void recordOutput(VisibleOutput output) throws IOException {
-    output.checkCommitsExtend(visibleOutput);
-    if (observer.seesWholeCheckpoints()) output.checkRowsExtend(visibleOutput);
-    visibleOutput = output;
-    for (long checkpoint : output.listCheckpoints()) {
-      if (checkedCheckpoints.contains(checkpoint)) continue;
-      history.checkSaved(checkpoint);
-      checkedCheckpoints.add(checkpoint);
+    Recording(OutputObserver observer) {
+      this.observer = observer;
+    }
+
+    boolean pollOutput() throws IOException {
+      VisibleOutput previous = visibleOutput;
+      recordOutput(observer.pollOutput());
+      return visibleOutput.equals(previous);
+    }
+
+    void recordOutput(VisibleOutput output) throws IOException {
+      output.checkCommitsExtend(visibleOutput);
+      if (observer.seesWholeCheckpoints()) output.checkRowsExtend(visibleOutput);
+      visibleOutput = output;
+      for (long checkpoint : output.listCheckpoints()) {
+        if (checkedCheckpoints.contains(checkpoint)) continue;
+        history.checkSaved(checkpoint);
+        checkedCheckpoints.add(checkpoint);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -32,12 +33,12 @@ public final class KafkaObserver implements OutputObserver {
   private final Map<Long, RowDigest> rowsByCheckpoint = new HashMap<>();
   private final Map<TopicPartition, Long> lastCheckpoints = new HashMap<>();
 
-  public KafkaObserver(String location) throws IOException {
+  public KafkaObserver(String location, Set<RowStream> streams) throws IOException {
     KafkaLocation prefix = KafkaLocation.parseLocation(location, null);
     consumer = prefix.createConsumer();
     commitTopic = prefix.resolveTopic("commits").topic();
     topics.add(commitTopic);
-    for (RowStream stream : RowStream.values()) {
+    for (RowStream stream : streams) {
       topics.add(prefix.resolveTopic(stream.getName()).topic());
     }
   }

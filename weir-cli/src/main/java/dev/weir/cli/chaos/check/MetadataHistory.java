@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.tools.io.VerificationException;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -61,9 +62,13 @@ final class MetadataHistory {
     }
   }
 
-  /** Checks that no checkpoint that was ever seen as saved is missing from {@code output}. */
-  void checkAllPublished(VisibleOutput output) {
-    Set<Long> missing = new TreeSet<>(savedCheckpoints);
+  /**
+   * Checks that no checkpoint that was ever seen as saved is missing from {@code output}. A sink
+   * that {@code mayCombine} checkpoints needs only the last.
+   */
+  void checkAllPublished(VisibleOutput output, boolean mayCombine) {
+    Set<Long> missing =
+        new TreeSet<>(mayCombine ? Set.of(Collections.max(savedCheckpoints)) : savedCheckpoints);
     missing.removeAll(output.listCheckpoints());
     if (!missing.isEmpty()) {
       throw new VerificationException("the saved checkpoints " + missing + " were never published");

@@ -17,6 +17,11 @@ public interface OutputObserver extends AutoCloseable {
     return true;
   }
 
+  /** Returns whether the sink has a commit interval, and so may skip checkpoints. */
+  default boolean mayCombineCheckpoints() {
+    return false;
+  }
+
   @Override
   default void close() {}
 }

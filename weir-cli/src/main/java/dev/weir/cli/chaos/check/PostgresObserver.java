@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.chaos.check.VisibleOutput.RowDigest;
 import dev.weir.servers.PostgresServer;
 import dev.weir.tools.io.Commit;
+import dev.weir.tools.io.RowStream;
 import dev.weir.tools.io.VerificationException;
 import java.io.IOException;
 import java.sql.Connection;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Reads all tables in one {@code REPEATABLE READ} transaction. Billing rows change in place, so
@@ -23,21 +25,15 @@ import java.util.Map;
  * That needs an input without heartbeats and offset gaps.
  */
 public final class PostgresObserver implements OutputObserver {
-  private static final String DIGEST_QUERY =
-      """
-      SELECT weir_checkpoint, count(*), sum(hashtext(content)) FROM (
-        SELECT weir_checkpoint, r::text AS content FROM usage r
-        UNION ALL SELECT weir_checkpoint, r::text FROM alarms r
-        UNION ALL SELECT weir_checkpoint, r::text FROM rejected r) AS appended
-      GROUP BY weir_checkpoint
-      """;
   private static final String RECORD_COUNT_QUERY =
       "SELECT (SELECT coalesce(sum(reading_count), 0) FROM billing) + (SELECT count(*) FROM rejected)";
 
   private final PostgresServer server;
   private final String schema;
+  private final Set<RowStream> streams;
 
-  public PostgresObserver(PostgresServer server, String schema) {
+  public PostgresObserver(PostgresServer server, String schema, Set<RowStream> streams) {
+    this.streams = streams;
     this.server = server;
     this.schema = schema;
   }
@@ -57,11 +53,21 @@ public final class PostgresObserver implements OutputObserver {
         while (rows.next()) commits.add(Commit.parseJson(rows.getString(1).getBytes(UTF_8)));
       }
       Map<Long, RowDigest> digests = new HashMap<>();
-      try (ResultSet rows = statement.executeQuery(DIGEST_QUERY)) {
-        while (rows.next())
-          digests.put(rows.getLong(1), new RowDigest(rows.getLong(2), rows.getLong(3)));
+      for (RowStream stream : streams) {
+        if (stream == RowStream.BILLING) continue;
+        String query =
+            "SELECT weir_checkpoint, count(*), sum(hashtext(r::text)) FROM %s r GROUP BY weir_checkpoint"
+                .formatted(stream.getName());
+        try (ResultSet rows = statement.executeQuery(query)) {
+          while (rows.next())
+            digests.merge(
+                rows.getLong(1),
+                new RowDigest(rows.getLong(2), rows.getLong(3)),
+                RowDigest::addDigest);
+        }
       }
-      checkRecordCount(statement, commits.isEmpty() ? 0 : commits.getLast().sumOffsets());
+      if (streams.containsAll(List.of(RowStream.BILLING, RowStream.REJECTED)))
+        checkRecordCount(statement, commits.isEmpty() ? 0 : commits.getLast().sumOffsets());
       return new VisibleOutput(commits, digests);
     } catch (SQLException exception) {
       throw new IOException("Cannot read the schema " + schema, exception);

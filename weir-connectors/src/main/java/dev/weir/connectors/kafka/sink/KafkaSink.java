@@ -181,6 +181,11 @@ public final class KafkaSink implements Sink {
   }
 
   @Override
+  public boolean acceptsAllValues() {
+    return true;
+  }
+
+  @Override
   public SinkSession openSession(SessionContext context) throws IOException {
     return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, timeoutGuard, context);
   }

@@ -48,7 +48,6 @@ import org.jspecify.annotations.Nullable;
  * instead.
  */
 public final class AttemptController {
-  private static final int MAX_UNPUBLISHED_COUNT = 2;
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
 
   private static final Duration WAKE_UP_TOLERANCE = Duration.ofMillis(10);
@@ -61,7 +60,6 @@ public final class AttemptController {
   private final EventLoop loop;
   private final Retrier retrier;
   private final CheckpointSchedule schedule;
-  private final PublicationController publication;
   private final RecoveryTrace trace;
   private final InputCheck inputCheck;
   private final TriggerDelay triggerDelay = new TriggerDelay();
@@ -70,6 +68,7 @@ public final class AttemptController {
   private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
   private final AtomicLong saveCheckReadCount = new AtomicLong();
   private @Nullable CheckpointManifest savedManifest;
+  private @Nullable Publications publications;
   private @Nullable PendingCheckpoint pending;
   private boolean isOutputChecked;
   private boolean isPublicationAllowed;
@@ -112,8 +111,6 @@ public final class AttemptController {
             workers.size());
     trace = new RecoveryTrace(job);
     inputCheck = new InputCheck(id, workers, this::listSavedSources, job.leader()::getNanos);
-    publication =
-        new PublicationController(job, id, placement, workers, loop, retrier, listener, trace);
     nextCheckpoint = job.getRecord().checkpoints().nextCheckpoint();
   }
 
@@ -127,6 +124,15 @@ public final class AttemptController {
 
   public List<WorkerSession> getWorkers() {
     return workers;
+  }
+
+  /** Is empty until the tasks are deployed. */
+  public Optional<Publications> findPublications() {
+    return Optional.ofNullable(publications);
+  }
+
+  private Publications getPublications() {
+    return Objects.requireNonNull(publications, "The tasks are not deployed");
   }
 
   public boolean isDeployed() {
@@ -151,6 +157,17 @@ public final class AttemptController {
             retrier,
             manifest -> {
               savedManifest = manifest.resolvePendingKeys(record);
+              publications =
+                  new Publications(
+                      job,
+                      manifest.shape().getOutput(),
+                      id,
+                      placement,
+                      workers,
+                      loop,
+                      retrier,
+                      listener,
+                      trace);
               for (int index = 0; index < workers.size(); index++)
                 workers
                     .get(index)
@@ -220,7 +237,7 @@ public final class AttemptController {
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
       case Report.InputChecked checked -> inputCheck.recordPass(checked);
       case Report.InputGrew _ -> listener.handleNewPartition();
-      case Report.PublicationReport step -> publication.handleReport(workerIndex, step);
+      case Report.PublicationReport step -> getPublications().handleReport(workerIndex, step);
     }
     loop.execute(this::advanceProtocol);
   }
@@ -283,7 +300,9 @@ public final class AttemptController {
    */
   public void recordBacklog(Duration backlogAge) {
     schedule.recordBacklog(
-        backlogAge, job.history().estimateCheckpointLatency(), publication.getSinkTimeout());
+        backlogAge,
+        job.history().estimateCheckpointLatency(),
+        findPublications().map(Publications::getSinkTimeout).orElse(Duration.ZERO));
   }
 
   /** Triggers the next checkpoint as soon as possible. */
@@ -314,10 +333,10 @@ public final class AttemptController {
     if (savedManifest == null) return;
     if (isPublicationAllowed && !isSinkRequested) {
       isSinkRequested = true;
-      workers.getFirst().sendCommand(new Command.OpenSink(id));
+      broadcastCommand(new Command.OpenSink(id));
     }
     if (!isOutputChecked) return;
-    if (isPublicationAllowed) publication.publishNext();
+    if (isPublicationAllowed) getPublications().publishNext();
     if (isRetired) return;
     storeManifestIfDue();
     JobRecord record = job.getRecord();
@@ -329,7 +348,7 @@ public final class AttemptController {
       return;
     if (pending != null) {
       triggerDelay.recordWait(TriggerDelay.Cause.SAVE, nowNanos);
-    } else if (record.checkpoints().unpublished().size() >= MAX_UNPUBLISHED_COUNT
+    } else if (getPublications().blocksTrigger(listener.isLastCheckpoint(nextCheckpoint))
         || defersTrigger(nowNanos)) {
       triggerDelay.recordWait(TriggerDelay.Cause.PUBLICATION, nowNanos);
     } else {
@@ -340,7 +359,7 @@ public final class AttemptController {
   /** Returns whether the trigger waits for the sink, and schedules the end of that wait. */
   private boolean defersTrigger(long nowNanos) {
     long delayNanos =
-        schedule.computeDelayNanos(nextCheckpoint, publication.estimateRemainingNanos());
+        schedule.computeDelayNanos(nextCheckpoint, getPublications().estimateRemainingNanos());
     if (delayNanos == 0) return false;
     if (!isWakeUpScheduled || nowNanos + delayNanos - wakeUpNanos < -WAKE_UP_TOLERANCE.toNanos()) {
       isWakeUpScheduled = true;
@@ -366,7 +385,7 @@ public final class AttemptController {
         new Command.Trigger(
             id,
             nextCheckpoint++,
-            record.checkpoints().getPublishedNumber(),
+            record.checkpoints().getCompletedNumber(),
             isLast,
             !saved.hasPendingKeys(),
             HeldRecords.listWatermarkLimits(saved.operators()),
@@ -378,8 +397,10 @@ public final class AttemptController {
   private void storeManifest(PendingCheckpoint checkpoint) {
     job.leader().observeStep(ProtocolStep.CHECKPOINT_ACKNOWLEDGED);
     CheckpointManifest manifest =
-        checkpoint.buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism());
-    publication.beginEarly(manifest);
+        checkpoint
+            .buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism())
+            .withBacklog(job.getRecord().checkpoints().listOverflow());
+    getPublications().beginEarly(manifest);
     isSaveCheckRunning = true;
     new SaveCheck(job, loop, retrier, listener, saveCheckReadCount)
         .checkObjects(savedManifest, manifest, () -> uploadManifest(checkpoint, manifest));
@@ -408,7 +429,7 @@ public final class AttemptController {
         .updateRecord(
             record ->
                 listener.completeSave(
-                    record.withCheckpoints(record.checkpoints().withSaved(ref)),
+                    record.withCheckpoints(record.checkpoints().withSaved(ref, manifest)),
                     manifest,
                     checkpoint.findHaltMessage()),
             () -> {
@@ -417,6 +438,7 @@ public final class AttemptController {
               schedule.recordSave(job.leader().getNanos());
               savedManifest = manifest;
               job.manifests().addManifest(ref, manifest);
+              getPublications().recordSave();
               JobStatus.CheckpointStatus status =
                   checkpoint.describeSaved(
                       manifest, job.objects().takeRequestCounts(), job.leader().getNanos());
@@ -506,7 +528,7 @@ public final class AttemptController {
   public Optional<String> findOutage() {
     return retrier
         .findOutage()
-        .or(publication::findOutage)
+        .or(() -> findPublications().flatMap(Publications::findOutage))
         .or(
             () ->
                 listMetrics().stream()
@@ -555,13 +577,8 @@ public final class AttemptController {
                           .formatted(workers.get(lastAcknowledgerIndex).getName());
                   case PUBLICATION ->
                       "Checkpoints wait for the sink."
-                          + publication.findLongestStep().map(" "::concat).orElse("");
+                          + getPublications().findLongestStep().map(" "::concat).orElse("");
                 });
-  }
-
-  /** Returns a sentence on the step that the current publication waits for. */
-  public Optional<String> findPublicationStep() {
-    return publication.findCurrentStep();
   }
 
   /**

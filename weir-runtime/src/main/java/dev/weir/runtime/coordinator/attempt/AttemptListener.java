@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.SavedChanges;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Failure;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -41,8 +42,13 @@ public interface AttemptListener {
   /** The checkpoint is durably saved. The attempt may have ended meanwhile. */
   void handleSaved(SavedChanges saved, CheckpointManifest manifest);
 
-  /** The checkpoint is durably recorded as published. The attempt may have ended meanwhile. */
-  void handlePublished(long checkpoint);
+  /** A sink's publication is durably recorded. The attempt may have ended meanwhile. */
+  void handlePublished();
+
+  /**
+   * Returns the sinks that must publish the saved checkpoint before a pending upgrade changes them.
+   */
+  List<String> listAwaitedSinks();
 
   /** A task or a publication has failed on {@code worker}, which may be cut off from a server. */
   void recordFailedWorker(WorkerSession worker);

@@ -87,6 +87,7 @@ public final class GarbageCollector {
     if (isRunning || log.published() == null) return;
     boolean hasChanged =
         log.getPublishedNumber() != collectedLog.getPublishedNumber()
+            || log.getCompletedNumber() != collectedLog.getCompletedNumber()
             || !log.savepoints().equals(collectedLog.savepoints());
     needsSweep |=
         record.needsAttempt()

@@ -1,9 +1,10 @@
 package dev.weir.runtime.coordinator.attempt;
 
-import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.OutputShape;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Backoff;
 import dev.weir.runtime.concurrent.EventLoop;
@@ -16,27 +17,24 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
-import dev.weir.runtime.protocol.ShardAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Publishes a job's saved checkpoints, one at a time and in order, through the workers of one
- * attempt.
+ * Publishes a job's saved checkpoints to one sink, in order, through the workers of one attempt.
  *
- * <p>Invariant: rows are written only for the oldest checkpoint that the durable record lists as
- * unpublished, and it is committed only after every writer of the same try has succeeded.
+ * <p>Invariant: rows are written only for the range that the durable record names as the sink's
+ * next, and it is committed only after every writer of the same try has succeeded.
  */
 final class PublicationController {
   private static final Logger LOG = LoggerFactory.getLogger(PublicationController.class);
@@ -47,11 +45,16 @@ final class PublicationController {
   /** A single refusal of the current epoch may be the result of a race with a stale session. */
   private static final int MAX_REFUSAL_COUNT = 5;
 
+  /** A combined transaction is planned to take this part of the sink's timeout. */
+  private static final int TIMEOUT_DIVISOR = 4;
+
   private enum Phase {
     IDLE,
     /** A retry's delay, or the record of a publication, is pending. */
     WAITING,
     LOADING,
+    /** Workers keep the last row of each upsert key. */
+    COMBINING,
     BEGINNING,
     /** The transaction is open, and its checkpoint may not be saved yet. */
     BEGUN,
@@ -60,18 +63,33 @@ final class PublicationController {
   }
 
   private final JobContext job;
+  private final OutputShape output;
+  private final OutputShape.SinkShape sink;
+  private final CheckpointBacklog backlog;
+  private final BatchSelector selector;
   private final AttemptId attempt;
   private final Placement placement;
   private final List<WorkerSession> workers;
   private final EventLoop loop;
-  private final Retrier retrier;
   private final AttemptListener listener;
   private final RecoveryTrace trace;
   private final BitSet busyWriters = new BitSet();
   private final PublicationEstimate estimate = new PublicationEstimate();
+  private final List<StagedPart> combinedParts = new ArrayList<>();
   private Phase phase = Phase.IDLE;
+  private int primaryIndex;
+
+  /** The consecutive tries that have failed to begin, each on the next worker. */
+  private int failedBeginCount;
+
+  /** No commit of a range that starts after this checkpoint has been tried, in any attempt. */
+  private long lastUncertainCheckpoint;
+
   private long tryNumber;
+
+  /** The staged rows of the latest batch, which predict those of one that is being loaded. */
   private long rowCount;
+
   private Duration sinkTimeout = Duration.ZERO;
   private long beginNanos;
   private long writeNanos;
@@ -81,13 +99,19 @@ final class PublicationController {
   private int refusalCount;
   private boolean hasPublished;
   private byte @Nullable [] sharedHandle;
-  private @Nullable CheckpointManifest manifest;
+
+  /** Is kept through the retries of one transaction. */
+  private @Nullable PublicationBatch batch;
+
   private @Nullable String outage;
   private @Nullable String slowServer;
   private @Nullable String longestStep;
 
   PublicationController(
       JobContext job,
+      OutputShape output,
+      OutputShape.SinkShape sink,
+      CheckpointBacklog backlog,
       AttemptId attempt,
       Placement placement,
       List<WorkerSession> workers,
@@ -100,9 +124,25 @@ final class PublicationController {
     this.placement = placement;
     this.workers = workers;
     this.loop = loop;
-    this.retrier = retrier;
+    this.output = output;
+    this.sink = sink;
+    this.backlog = backlog;
     this.listener = listener;
     this.trace = trace;
+    selector =
+        new BatchSelector(
+            job, sink.name(), attempt.epoch(), backlog, loop, retrier, listener::handleFailure);
+    primaryIndex = output.getFirstPrimary(sink.name(), workers.size());
+    lastUncertainCheckpoint = job.getRecord().checkpoints().nextCheckpoint() - 1;
+  }
+
+  OutputShape.SinkShape getSink() {
+    return sink;
+  }
+
+  /** Returns whether the sink is down for all workers, as far as they have tried. */
+  boolean isDown() {
+    return output.combinesCheckpoints() && failedBeginCount >= Math.min(2, workers.size());
   }
 
   Optional<String> findOutage() {
@@ -121,7 +161,8 @@ final class PublicationController {
     long remainingNanos =
         switch (phase) {
           case IDLE, WAITING -> 0;
-          case LOADING, BEGINNING, BEGUN -> writeDurationNanos + estimate.estimateCommitNanos();
+          case LOADING, COMBINING, BEGINNING, BEGUN ->
+              writeDurationNanos + estimate.estimateCommitNanos();
           case WRITING ->
               writeNanos - nowNanos + writeDurationNanos + estimate.estimateCommitNanos();
           case COMMITTING -> commitNanos - nowNanos + estimate.estimateCommitNanos();
@@ -138,15 +179,17 @@ final class PublicationController {
   Optional<String> findCurrentStep() {
     return switch (phase) {
       case IDLE, WAITING, LOADING, BEGUN -> Optional.empty();
+      case COMBINING -> Optional.of("Workers combine its upserts.");
       case BEGINNING ->
-          Optional.of("Worker %s begins its transaction.".formatted(getWorkerName(0)));
+          Optional.of("Worker %s begins its transaction.".formatted(getWorkerName(primaryIndex)));
       case WRITING ->
           Optional.of(
               busyWriters.cardinality() == 1
                   ? "Only worker %s has rows left."
                       .formatted(getWorkerName(busyWriters.nextSetBit(0)))
                   : "Several workers have rows left.");
-      case COMMITTING -> Optional.of("Worker %s commits it.".formatted(getWorkerName(0)));
+      case COMMITTING ->
+          Optional.of("Worker %s commits it.".formatted(getWorkerName(primaryIndex)));
     };
   }
 
@@ -168,51 +211,103 @@ final class PublicationController {
     CheckpointLog log = job.getRecord().checkpoints();
     if (phase == Phase.IDLE
         && hasPublished
-        && log.unpublished().isEmpty()
+        && sink.commitIntervalMillis() == 0
+        && !getPosition().isBehind()
         && log.nextCheckpoint() == acknowledged.checkpoint()) {
-      beginTransaction(acknowledged, log);
+      startTry(new PublicationBatch(sink.name(), attempt.epoch(), acknowledged));
     }
   }
 
-  /** Begins or continues the publication of the oldest unpublished checkpoint, if there is one. */
-  void publishNext() {
-    CheckpointLog log = job.getRecord().checkpoints();
-    if (log.unpublished().isEmpty()) return;
-    if (phase == Phase.BEGUN) assignShards();
-    if (phase != Phase.IDLE) return;
-    phase = Phase.LOADING;
-    job.manifests()
-        .loadManifest(
-            log.unpublished().getFirst(),
-            loop,
-            retrier,
-            loaded -> beginTransaction(loaded, log),
-            listener::handleFailure);
+  private SinkPosition getPosition() {
+    return job.getRecord().checkpoints().getPosition(sink.name());
   }
 
-  private void beginTransaction(CheckpointManifest next, CheckpointLog log) {
-    manifest = next;
-    rowCount = next.output().stream().mapToLong(StagedPart::rowCount).sum();
+  /**
+   * Begins or continues the next transaction, if one is due. {@code isFlushing} overrides the
+   * commit interval.
+   */
+  void publishNext(boolean isFlushing) {
+    SinkPosition position = getPosition();
+    if (!position.isBehind()) return;
+    if (phase == Phase.BEGUN) assignShards();
+    if (phase != Phase.IDLE) return;
+    if (batch != null) {
+      startTry(batch);
+    } else if (isFlushing || isDue(position)) {
+      phase = Phase.LOADING;
+      selector.selectBatch(
+          mayBeCommitted() ? OptionalLong.empty() : OptionalLong.of(computeMaxRowCount()),
+          this::startTry);
+    }
+  }
+
+  /** The trigger times are durable, so a restart does not begin the interval anew. */
+  private boolean isDue(SinkPosition position) {
+    CheckpointLog log = job.getRecord().checkpoints();
+    CheckpointRef published = position.published();
+    return published == null
+        || Math.abs(
+                log.unpublished().getLast().triggerEpochMillis() - published.triggerEpochMillis())
+            >= sink.commitIntervalMillis()
+        || 2 * log.countBacklog(sink.name()) >= output.maxBacklog();
+  }
+
+  private boolean mayBeCommitted() {
+    return getPosition().isBehind() && getPosition().firstUnpublished() <= lastUncertainCheckpoint;
+  }
+
+  private long computeMaxRowCount() {
+    return sinkTimeout.toMillis() == Long.MAX_VALUE
+        ? output.maxCombinedRows()
+        : Math.min(
+            output.maxCombinedRows(),
+            estimate.estimateRowCount(sinkTimeout.dividedBy(TIMEOUT_DIVISOR)));
+  }
+
+  private void startTry(PublicationBatch next) {
+    batch = next;
+    rowCount = next.getStagedRowCount();
+    tryNumber++;
+    phase = Phase.COMBINING;
+    combinedParts.clear();
+    sendParts(
+        next.assignCombinations(placement),
+        (_, parts) ->
+            new Command.CombineShards(
+                attempt, sink.name(), tryNumber, next.getCheckpoint(), parts));
+    if (busyWriters.isEmpty()) beginTransaction();
+  }
+
+  private void sendParts(
+      SortedMap<Integer, List<StagedPart>> partsByWorker,
+      BiFunction<Integer, List<StagedPart>, Command> commandFactory) {
+    busyWriters.clear();
+    partsByWorker.forEach(
+        (workerIndex, parts) -> {
+          busyWriters.set(workerIndex);
+          workers.get(workerIndex).sendCommand(commandFactory.apply(workerIndex, parts));
+        });
+  }
+
+  private PublicationBatch getBatch() {
+    return Objects.requireNonNull(batch);
+  }
+
+  private void beginTransaction() {
     phase = Phase.BEGINNING;
     beginNanos = job.leader().getNanos();
     workers
-        .getFirst()
+        .get(primaryIndex)
         .sendCommand(
             new Command.BeginPublication(
                 attempt,
-                ++tryNumber,
-                next.createCommitRecord(attempt.epoch()),
-                log,
-                countRows(next),
-                next.isInputFinished()));
-  }
-
-  private static List<Command.ShardRows> countRows(CheckpointManifest manifest) {
-    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
-    manifest.output().forEach(part -> rowCounts.merge(part.shard(), part.rowCount(), Long::sum));
-    return rowCounts.entrySet().stream()
-        .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
-        .toList();
+                sink.name(),
+                tryNumber,
+                getBatch().getCommit(),
+                getPosition(),
+                getBatch().countShardRows(),
+                mayBeCommitted(),
+                getBatch().isInputFinished()));
   }
 
   void handleReport(int workerIndex, Report.PublicationReport report) {
@@ -221,12 +316,20 @@ final class PublicationController {
         || phase == Phase.WAITING
         || phase == Phase.LOADING) return;
     switch (report) {
+      case Report.ShardsCombined combined -> {
+        combinedParts.addAll(combined.parts());
+        busyWriters.clear(workerIndex);
+        if (!busyWriters.isEmpty()) return;
+        getBatch().replaceUpserts(combinedParts);
+        beginTransaction();
+      }
       case Report.PublicationBegun begun -> {
+        failedBeginCount = 0;
         sharedHandle = begun.sharedHandle();
         sinkTimeout = Duration.ofMillis(begun.timeoutMillis());
-        trace.recordTransactionBegun(Objects.requireNonNull(manifest).checkpoint());
+        trace.recordTransactionBegun(getBatch().getCheckpoint());
         phase = Phase.BEGUN;
-        publishNext();
+        publishNext(false);
       }
       case Report.ShardsWritten written -> {
         slowServer = written.slowServer();
@@ -236,7 +339,12 @@ final class PublicationController {
       }
       case Report.Published _ -> recordPublished();
       case Report.PublicationFailed failed -> {
-        listener.recordFailedWorker(workers.get(workerIndex));
+        // Another worker shows whether the sink is down, or the primary is cut off from it.
+        if (phase == Phase.BEGINNING && output.combinesCheckpoints()) {
+          failedBeginCount++;
+          primaryIndex = (primaryIndex + 1) % workers.size();
+        }
+        if (!isDown()) listener.recordFailedWorker(workers.get(workerIndex));
         refusalCount = failed.isEpochRefused() ? refusalCount + 1 : 0;
         if (refusalCount == MAX_REFUSAL_COUNT) listener.handleRefusedEpoch(failed.failure());
         else scheduleRetry(failed.failure());
@@ -245,39 +353,33 @@ final class PublicationController {
   }
 
   private void assignShards() {
-    CheckpointManifest current = Objects.requireNonNull(manifest);
-    SortedMap<Integer, List<StagedPart>> partsByWorker = new TreeMap<>();
-    ShardAssignment assignment = new ShardAssignment(placement, current.shape().shardCounts());
-    for (StagedPart part : current.output()) {
-      partsByWorker
-          .computeIfAbsent(
-              sharedHandle == null ? 0 : assignment.getWriter(part.shard()), _ -> new ArrayList<>())
-          .add(part);
-    }
+    PublicationBatch current = getBatch();
     phase = Phase.WRITING;
     writeNanos = job.leader().getNanos();
-    lastWriterIndex = 0;
+    lastWriterIndex = primaryIndex;
     slowServer = null;
-    busyWriters.clear();
-    partsByWorker.forEach(
-        (workerIndex, parts) -> {
-          busyWriters.set(workerIndex);
-          workers
-              .get(workerIndex)
-              .sendCommand(
-                  new Command.WriteShards(
-                      attempt, tryNumber, workerIndex == 0 ? null : sharedHandle, parts));
-        });
+    sendParts(
+        current.assignWrites(placement, sharedHandle != null, primaryIndex),
+        (workerIndex, parts) ->
+            new Command.WriteShards(
+                attempt,
+                sink.name(),
+                tryNumber,
+                workerIndex == primaryIndex ? null : sharedHandle,
+                current.needsEncoding() ? current.getCheckpoint() : null,
+                parts));
     commitIfWritten();
   }
 
   private void commitIfWritten() {
     if (!busyWriters.isEmpty()) return;
-    trace.recordRowsWritten(
-        Objects.requireNonNull(manifest).checkpoint(), workers.get(lastWriterIndex).getName());
+    trace.recordRowsWritten(getBatch().getCheckpoint(), workers.get(lastWriterIndex).getName());
     phase = Phase.COMMITTING;
     commitNanos = job.leader().getNanos();
-    workers.getFirst().sendCommand(new Command.CommitPublication(attempt, tryNumber));
+    lastUncertainCheckpoint = Math.max(lastUncertainCheckpoint, getBatch().getCheckpoint());
+    workers
+        .get(primaryIndex)
+        .sendCommand(new Command.CommitPublication(attempt, sink.name(), tryNumber));
   }
 
   private void recordStepDurations() {
@@ -286,17 +388,18 @@ final class PublicationController {
     longestStep =
         commitNanos - writeNanos >= job.leader().getNanos() - commitNanos
             ? "The last writer was %s.".formatted(describeLastWriter())
-            : "The commit, on worker %s, took longer than the writes.".formatted(getWorkerName(0));
+            : "The commit, on worker %s, took longer than the writes."
+                .formatted(getWorkerName(primaryIndex));
     if (job.leader().getMillisSince(beginNanos) < SLOW_PUBLICATION_TIME.toMillis()) return;
     LOG.info(
         "Job {}: checkpoint {} took {} ms to begin and be saved, {} ms to write, last on {}, and {} ms to commit on {}",
         job.getRecord().name(),
-        Objects.requireNonNull(manifest).checkpoint(),
+        getBatch().getCheckpoint(),
         (writeNanos - beginNanos) / 1_000_000,
         (commitNanos - writeNanos) / 1_000_000,
         describeLastWriter(),
         job.leader().getMillisSince(commitNanos),
-        workers.getFirst().getName());
+        workers.get(primaryIndex).getName());
   }
 
   private void recordPublished() {
@@ -307,15 +410,22 @@ final class PublicationController {
     failureCount = 0;
     refusalCount = 0;
     outage = null;
-    CheckpointRef published = job.getRecord().checkpoints().unpublished().getFirst();
-    job.history().recordPublication(published.checkpoint());
-    trace.recordPublication(published.checkpoint());
+    failedBeginCount = 0;
+    lastUncertainCheckpoint = 0; // No attempt begins a range before its predecessor is recorded.
+    long checkpoint = getBatch().getCheckpoint();
+    batch = null;
+    job.history().recordPublication(checkpoint);
+    trace.recordPublication(checkpoint);
     job.store()
         .updateRecord(
-            record -> record.withPublished(published),
+            record ->
+                record.withPublished(
+                    record
+                        .checkpoints()
+                        .withPublished(sink.name(), backlog.findSuccessor(checkpoint))),
             () -> {
               phase = Phase.IDLE;
-              listener.handlePublished(published.checkpoint());
+              listener.handlePublished();
             });
   }
 
@@ -332,7 +442,7 @@ final class PublicationController {
         Backoff.computeDelay(failureCount, MAX_RETRY_DELAY),
         () -> {
           phase = Phase.IDLE;
-          publishNext();
+          publishNext(false);
         });
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.runtime.coordinator.attempt;
 
+import java.time.Duration;
+
 /** Predicts the steps of a publication from the recent ones. Without any, they take no time. */
 final class PublicationEstimate {
   /** The weight that earlier publications keep at each new one. */
@@ -19,6 +21,11 @@ final class PublicationEstimate {
 
   long estimateWriteNanos(long rowCount) {
     return (long) (writeNanosSum * (double) rowCount / Math.max(1, rowCountSum));
+  }
+
+  /** Returns how many rows can be written in {@code duration}. Without a measurement, none can. */
+  long estimateRowCount(Duration duration) {
+    return (long) (rowCountSum * (double) duration.toMillis() * 1e6 / Math.max(1, writeNanosSum));
   }
 
   long estimateCommitNanos() {

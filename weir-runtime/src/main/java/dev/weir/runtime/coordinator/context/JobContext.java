@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.context;
 
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -9,6 +10,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.state.storage.ObjectStore;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -56,6 +58,18 @@ public record JobContext(
     return RequestException.createFailure(
         OutageException.isOutage(failure),
         "Cannot use the snapshot store: " + failure.getMessage());
+  }
+
+  /** Returns the job's sinks, once its saved manifest is loaded. */
+  public Optional<OutputShape> findOutput() {
+    return manifests
+        .findManifest(getRecord().checkpoints().saved())
+        .map(manifest -> manifest.shape().getOutput());
+  }
+
+  /** Returns what the commit intervals add to the lag of the job's fastest sink. */
+  public long getMinCommitIntervalMillis() {
+    return findOutput().map(OutputShape::getMinCommitIntervalMillis).orElse(0L);
   }
 
   public JobRecord.Configuration getConfiguration() {

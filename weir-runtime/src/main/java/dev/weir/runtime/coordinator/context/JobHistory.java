@@ -141,6 +141,7 @@ public final class JobHistory {
 
   public void recordPublication(long checkpoint) {
     Long saveNanos = saveNanosByCheckpoint.remove(checkpoint);
+    saveNanosByCheckpoint.keySet().removeIf(earlier -> earlier < checkpoint);
     if (saveNanos == null) return;
     for (int index = 0; index < checkpoints.size(); index++) {
       if (checkpoints.get(index).checkpoint() != checkpoint) continue;

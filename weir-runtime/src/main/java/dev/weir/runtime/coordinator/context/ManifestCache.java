@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * publication has to read one. Runs in the leader's event loop.
  */
 public final class ManifestCache {
+  /** A sink that is further behind reads its manifests from the store. */
+  private static final int MAX_UNPUBLISHED_COUNT = 2;
+
   private final ObjectStore objects;
   private final Map<String, CheckpointManifest> manifestsByName = new HashMap<>();
 
@@ -67,7 +70,7 @@ public final class ManifestCache {
         .retainAll(
             Stream.concat(
                     Stream.of(log.saved(), log.published()).filter(Objects::nonNull),
-                    log.unpublished().stream())
+                    log.unpublished().reversed().stream().limit(MAX_UNPUBLISHED_COUNT))
                 .map(CheckpointRef::manifestObject)
                 .toList());
   }

@@ -13,6 +13,7 @@ import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.AttemptListener;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
+import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.JobHistory;
 import dev.weir.runtime.coordinator.context.JobRecordStore;
@@ -275,6 +276,7 @@ public final class JobController implements AttemptListener {
     restarts.handleTick();
     halter.handleTick();
     retired.handleTick();
+    completePlannedChanges();
     if (isActive()) placements.recordFailedLoads();
     reconcileJob();
     collector.collectIfDue();
@@ -612,6 +614,7 @@ public final class JobController implements AttemptListener {
   private void continueAttempt(AttemptController attempt, CheckpointManifest saved) {
     if (requests.hasOnlyRestartSaved()
         && attempt.isPublicationAllowed()
+        && !saved.shape().getOutput().combinesCheckpoints()
         && job.getRecord().goal().state().isActive()) {
       switchAttempt(
           attempt,
@@ -624,30 +627,49 @@ public final class JobController implements AttemptListener {
   }
 
   @Override
-  public void handlePublished(long checkpoint) {
+  public void handlePublished() {
     supervisor.recordPublication();
-    retired.handlePublished(checkpoint);
+    retired.handlePublished(job.getRecord().checkpoints().getCompletedNumber());
     epochStep = 1;
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
     if (!job.getRecord().needsAttempt()) {
       endAttempt(job.getRecord().goal().state() == JobState.FINISHED);
       finishJob();
     } else {
-      requests.completeRequests(Kind.HANDOVER, checkpoint);
-      requests.completeRequests(Kind.UPGRADE, checkpoint);
-      requests
-          .completeRequests(Kind.RESTART, checkpoint)
-          .ifPresent(
-              reason ->
-                  getAttempt()
-                      .ifPresent(
-                          attempt -> {
-                            attempt.retireTasks(switchPlanner.getTargets());
-                            restartJob(reason, true, Duration.ZERO);
-                          }));
+      completePlannedChanges();
     }
     collector.collectIfDue();
     reconcileJob();
+  }
+
+  private void completePlannedChanges() {
+    if (!job.getRecord().goal().state().isActive()) return;
+    long checkpoint =
+        getAttempt()
+            .flatMap(AttemptController::findPublications)
+            .map(Publications::findReleasedCheckpoint)
+            .orElse(job.getRecord().checkpoints().getCompletedNumber());
+    requests.completeRequests(Kind.HANDOVER, checkpoint);
+    requests.completeRequests(Kind.UPGRADE, checkpoint);
+    requests
+        .completeRequests(Kind.RESTART, checkpoint)
+        .ifPresent(
+            reason ->
+                getAttempt()
+                    .ifPresent(
+                        attempt -> {
+                          attempt.retireTasks(switchPlanner.getTargets());
+                          restartJob(reason, true, Duration.ZERO);
+                        }));
+  }
+
+  @Override
+  public List<String> listAwaitedSinks() {
+    return reconciler
+        .getUpgrade()
+        .filter(_ -> requests.hasLastCheckpoint())
+        .map(upgrade -> upgrade.getTrial().listChangedSinks())
+        .orElse(List.of());
   }
 
   void finishJob() {

@@ -37,6 +37,7 @@ public final class Preparation {
   private final SequencedMap<WorkerSession, String> requestIdsByWorker = new LinkedHashMap<>();
 
   private @Nullable Failure failure;
+  private List<String> changedSinks = List.of();
   private int requestCount;
   private long nextRequestNanos;
   private @Nullable CheckpointManifest trialManifest;
@@ -72,8 +73,14 @@ public final class Preparation {
   }
 
   public void handlePrepared(Report.Prepared report) {
-    if (requestIdsByWorker.containsValue(report.requestId()))
-      result.complete(report.restorePoint());
+    if (!requestIdsByWorker.containsValue(report.requestId())) return;
+    changedSinks = report.changedSinks();
+    result.complete(report.restorePoint());
+  }
+
+  /** Returns the sinks whose staged rows the accepted target cannot publish. */
+  List<String> listChangedSinks() {
+    return changedSinks;
   }
 
   public void handlePrepareFailed(Report.PrepareFailed report) {

@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.platform.MetadataStore;
+import java.util.List;
 
 /**
  * Keeps a job's record small enough for the metadata store, because a write that cannot succeed
@@ -13,7 +14,7 @@ import dev.weir.runtime.platform.MetadataStore;
 public final class RecordLimit {
   private static final int MAX_HALT_MESSAGE_LENGTH = 2000;
 
-  /** Leaves room for an attempt's checkpoints, request ids, and a halt message. */
+  /** Leaves room for the sinks' positions and backlog, request ids, and a halt message. */
   private static final int MAX_REQUEST_BYTES = MetadataStore.MAX_VALUE_BYTES - 20_000;
 
   private RecordLimit() {}
@@ -27,7 +28,9 @@ public final class RecordLimit {
             : record.withConfiguration(target.configuration()).withOutcome(JobSpec.Outcome.APPLIED);
     int byteCount =
         Math.max(
-            RecordJson.encodeRecord(applied).length,
+            RecordJson.encodeRecord(
+                    applied.withCheckpoints(applied.checkpoints().withOnlySinks(List.of())))
+                .length,
             JobRecord.FORMAT.encodeDocument(record).length);
     if (byteCount > MAX_REQUEST_BYTES)
       throw RequestException.createRefusal(

@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.api.Durations;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.LinkCheck;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
@@ -223,7 +224,7 @@ public final class WorkerSupervisor {
 
   boolean isLagHigh() {
     long intervalMillis = job.getConfiguration().settings().checkpointIntervalMillis();
-    return monitor.computeLagMillis() - intervalMillis
+    return monitor.computeLagMillis() - job.getMinCommitIntervalMillis() - intervalMillis
         > Math.max(intervalMillis, TOLERATED_DELAY.toMillis());
   }
 
@@ -249,6 +250,7 @@ public final class WorkerSupervisor {
         job.getConfiguration().definitionObject(),
         attempt.listSavedSources(),
         attempt.getPlacement(),
+        attempt.findPublications().map(Publications::listUnreachableStreams).orElse(List.of()),
         roundNumber);
   }
 }

@@ -5,13 +5,16 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.runtime.control.JobStatus.SinkStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
+import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import java.time.Duration;
@@ -77,6 +80,7 @@ public record JobStatusBuilder(
             .sum(),
         job.history().getSavedRowCounts(),
         log.savepoints().stream().map(CheckpointRef::checkpoint).toList(),
+        listSinks(lagMillis),
         stages,
         watermarks,
         job.history().listCheckpoints(),
@@ -84,6 +88,47 @@ public record JobStatusBuilder(
         job.history().listRecoveries(),
         job.history().listHalts(),
         collector.findFailure().orElse(""));
+  }
+
+  private List<SinkStatus> listSinks(long lagMillis) {
+    CheckpointLog log = job.getRecord().checkpoints();
+    Optional<Publications> publications =
+        Optional.ofNullable(attempt).flatMap(AttemptController::findPublications);
+    return job.findOutput().stream()
+        .flatMap(
+            output ->
+                output.sinks().stream()
+                    .map(
+                        sink ->
+                            new SinkStatus(
+                                sink.name(),
+                                sink.location(),
+                                sink.streams(),
+                                log.getPosition(sink.name()).getPublishedNumber(),
+                                log.countBacklog(sink.name()),
+                                output.maxBacklog(),
+                                lagMillis + computeDelayMillis(log, sink.name()),
+                                sink.commitIntervalMillis(),
+                                publications
+                                    .flatMap(current -> current.findOutage(sink.name()))
+                                    .orElse(""))))
+        .toList();
+  }
+
+  /**
+   * Returns by how much the checkpoint of {@code sink} is older than the latest published one. If
+   * the leaders' clocks disagree on their order, it counts checkpoint intervals.
+   */
+  private long computeDelayMillis(CheckpointLog log, String sink) {
+    SinkPosition position = log.getPosition(sink);
+    CheckpointRef origin = position.published() == null ? position.next() : position.published();
+    CheckpointRef latest = log.published();
+    if (origin == null || latest == null) return 0;
+    long elapsedMillis = latest.triggerEpochMillis() - origin.triggerEpochMillis();
+    return elapsedMillis >= 0
+        ? elapsedMillis
+        : Math.max(0, latest.checkpoint() - origin.checkpoint())
+            * job.getConfiguration().settings().checkpointIntervalMillis();
   }
 
   private static List<StageStatus> mergeStages(AttemptController attempt) {
@@ -169,19 +214,42 @@ public record JobStatusBuilder(
   }
 
   private Optional<String> findSlowSink(AttemptController current) {
-    return job.getRecord().checkpoints().unpublished().stream()
+    List<SinkStatus> sinks = listSinks(0);
+    return sinks.stream()
+        .flatMap(
+            sink ->
+                describeDelay(sink, sinks.size() == 1 ? "The sink" : "The sink " + sink.name())
+                    .stream()
+                    .map(
+                        delay ->
+                            delay
+                                + current
+                                    .findPublications()
+                                    .flatMap(
+                                        publications -> publications.findCurrentStep(sink.name()))
+                                    .map(" "::concat)
+                                    .orElse("")))
         .findFirst()
-        .filter(oldest -> job.history().getMillisSinceSave(oldest.checkpoint()) > SLOW_PHASE_MILLIS)
-        .map(
-            oldest ->
-                "The sink is still writing checkpoint %d.".formatted(oldest.checkpoint())
-                    + current.findPublicationStep().map(" "::concat).orElse("")
-                    + monitor.findBottleneck().map(" "::concat).orElse(""));
+        .map(delay -> delay + monitor.findBottleneck().map(" "::concat).orElse(""));
+  }
+
+  private Optional<String> describeDelay(SinkStatus sink, String subject) {
+    CheckpointRef next = job.getRecord().checkpoints().getPosition(sink.name()).next();
+    if (next == null) return Optional.empty();
+    long toleranceMillis = 2 * sink.commitIntervalMillis() + SLOW_PHASE_MILLIS;
+    if (job.history().getMillisSinceSave(next.checkpoint()) > toleranceMillis)
+      return Optional.of(
+          "%s is still writing checkpoint %d.".formatted(subject, next.checkpoint()));
+    return sink.lagMillis()
+                > toleranceMillis + job.getConfiguration().settings().checkpointIntervalMillis()
+            && sink.backlog() > 1
+        ? Optional.of("%s is %d checkpoints behind.".formatted(subject, sink.backlog()))
+        : Optional.empty();
   }
 
   /** A job that keeps up lags by at most about two intervals. */
   private Optional<String> findHighLag(AttemptController current, long lagMillis) {
-    if (lagMillis
+    if (lagMillis - job.getMinCommitIntervalMillis()
         <= 2 * job.getConfiguration().settings().checkpointIntervalMillis() + SLOW_PHASE_MILLIS)
       return Optional.empty();
     Optional<String> transaction = findOpenTransaction(current);

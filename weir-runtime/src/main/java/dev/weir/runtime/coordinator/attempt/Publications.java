@@ -1,0 +1,225 @@
+package dev.weir.runtime.coordinator.attempt;
+
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.OutputShape;
+import dev.weir.runtime.concurrent.EventLoop;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.WorkerSession;
+import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * Runs the publications of all sinks of one attempt, and decides what waits for them. Runs in the
+ * attempt's event loop. See journal/several-sinks.md.
+ *
+ * <p>Invariant: a checkpoint waits only while every sink is behind, or one's backlog is full.
+ */
+public final class Publications {
+  /** A sink with a larger backlog does not keep up. */
+  private static final int MAX_STEADY_BACKLOG = 2;
+
+  /** How long a planned change waits for the sinks that keep up, if any may fall behind. */
+  private static final Duration MAX_PLANNED_WAIT = Duration.ofSeconds(2);
+
+  private final JobContext job;
+  private final OutputShape output;
+  private final AttemptListener listener;
+  private final CheckpointBacklog backlog;
+  private final SequencedMap<String, PublicationController> controllersBySink =
+      new LinkedHashMap<>();
+  private long saveNanos;
+  private boolean isDroppingSinks;
+
+  Publications(
+      JobContext job,
+      OutputShape output,
+      AttemptId attempt,
+      Placement placement,
+      List<WorkerSession> workers,
+      EventLoop loop,
+      Retrier retrier,
+      AttemptListener listener,
+      RecoveryTrace trace) {
+    this.job = job;
+    this.output = output;
+    this.listener = listener;
+    backlog = new CheckpointBacklog(job, loop, retrier);
+    saveNanos = job.leader().getNanos();
+    for (OutputShape.SinkShape sink : output.sinks())
+      controllersBySink.put(
+          sink.name(),
+          new PublicationController(
+              job, output, sink, backlog, attempt, placement, workers, loop, retrier, listener,
+              trace));
+  }
+
+  private CheckpointLog getLog() {
+    return job.getRecord().checkpoints();
+  }
+
+  private Stream<PublicationController> streamControllers() {
+    return controllersBySink.values().stream();
+  }
+
+  void beginEarly(CheckpointManifest acknowledged) {
+    controllersBySink.values().forEach(controller -> controller.beginEarly(acknowledged));
+  }
+
+  void recordSave() {
+    saveNanos = job.leader().getNanos();
+    backlog.applyRecord();
+    job.manifests().evictUnneeded(getLog());
+  }
+
+  /** Starts the transactions that are due. */
+  void publishNext() {
+    boolean hasEnded = !job.getRecord().goal().state().isActive();
+    if (hasEnded) dropRemovedSinks();
+    backlog.applyRecord();
+    controllersBySink.forEach(
+        (sink, controller) ->
+            controller.publishNext(
+                hasEnded
+                    || listener.isHaltPending()
+                    || listener.listAwaitedSinks().contains(sink)));
+  }
+
+  /** A running job does this with its next save. */
+  private void dropRemovedSinks() {
+    if (isDroppingSinks || controllersBySink.keySet().containsAll(getLog().sinks().keySet()))
+      return;
+    isDroppingSinks = true;
+    job.store()
+        .updateRecord(
+            record ->
+                record.withPublished(record.checkpoints().withOnlySinks(output.listSinkNames())),
+            listener::handlePublished);
+  }
+
+  void handleReport(int workerIndex, Report.PublicationReport report) {
+    PublicationController controller = controllersBySink.get(report.sink());
+    if (controller != null) controller.handleReport(workerIndex, report);
+  }
+
+  /**
+   * Returns whether the next trigger must wait. A planned change, {@code isLast}, may exceed a full
+   * backlog.
+   */
+  boolean blocksTrigger(boolean isLast) {
+    if (isLast && output.combinesCheckpoints()) return false;
+    return findFullSink().isPresent()
+        || output.sinks().stream()
+            .allMatch(
+                sink -> sink.commitIntervalMillis() == 0 && hasSeveralUnpublished(sink.name()));
+  }
+
+  private boolean hasSeveralUnpublished(String sink) {
+    return getLog().countBacklog(sink) > 1;
+  }
+
+  private Optional<String> findFullSink() {
+    return output.listSinkNames().stream()
+        .filter(
+            sink ->
+                output.combinesCheckpoints() && getLog().countBacklog(sink) >= output.maxBacklog())
+        .findFirst();
+  }
+
+  /** Predicts how soon any sink could take another checkpoint. */
+  long estimateRemainingNanos() {
+    return streamControllers()
+        .mapToLong(
+            controller ->
+                controller.getSink().commitIntervalMillis() > 0
+                    ? 0
+                    : controller.estimateRemainingNanos())
+        .min()
+        .orElseThrow();
+  }
+
+  /** Returns the shortest known timeout of the sinks' transactions, or zero until one has begun. */
+  Duration getSinkTimeout() {
+    return streamControllers()
+        .map(PublicationController::getSinkTimeout)
+        .filter(Duration::isPositive)
+        .min(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
+  }
+
+  /**
+   * Returns the latest checkpoint for whose publication a planned change need not wait any more.
+   */
+  public long findReleasedCheckpoint() {
+    CheckpointLog log = getLog();
+    boolean isReleased =
+        output.combinesCheckpoints()
+            && !log.unpublished().isEmpty()
+            && streamControllers().noneMatch(this::isAwaited);
+    return isReleased ? log.unpublished().getLast().checkpoint() : log.getCompletedNumber();
+  }
+
+  private boolean isAwaited(PublicationController controller) {
+    OutputShape.SinkShape sink = controller.getSink();
+    long backlogCount = getLog().countBacklog(sink.name());
+    if (backlogCount == 0) return false;
+    return listener.listAwaitedSinks().contains(sink.name())
+        || (sink.commitIntervalMillis() == 0
+            && backlogCount <= MAX_STEADY_BACKLOG
+            && controller.findOutage().isEmpty()
+            && job.leader().getMillisSince(saveNanos) < MAX_PLANNED_WAIT.toMillis());
+  }
+
+  /** Returns the streams of the sinks that no worker reaches. */
+  public List<String> listUnreachableStreams() {
+    return streamControllers()
+        .filter(PublicationController::isDown)
+        .flatMap(controller -> controller.getSink().streams().stream())
+        .toList();
+  }
+
+  /** Returns why the latest try of {@code sink} has failed, unless it has published since. */
+  public Optional<String> findOutage(String sink) {
+    return Optional.ofNullable(controllersBySink.get(sink))
+        .flatMap(PublicationController::findOutage);
+  }
+
+  Optional<String> findOutage() {
+    Optional<String> outage =
+        streamControllers().flatMap(controller -> controller.findOutage().stream()).findFirst();
+    return findFullSink()
+        .map(
+            sink ->
+                "The intake waits, because the sink %s is %d checkpoints behind, and --max-sink-backlog=%d."
+                        .formatted(sink, getLog().countBacklog(sink), output.maxBacklog())
+                    + findOutage(sink).map(" "::concat).orElse(""))
+        .or(() -> outage);
+  }
+
+  /** Returns a sentence on the step that the current publication of {@code sink} waits for. */
+  public Optional<String> findCurrentStep(String sink) {
+    return Optional.ofNullable(controllersBySink.get(sink))
+        .flatMap(PublicationController::findCurrentStep);
+  }
+
+  /**
+   * Returns a sentence on the longest step of the latest publication of the sink that is furthest
+   * behind.
+   */
+  Optional<String> findLongestStep() {
+    return streamControllers()
+        .max(
+            Comparator.comparingLong(
+                controller -> getLog().countBacklog(controller.getSink().name())))
+        .flatMap(PublicationController::findLongestStep);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.weir.runtime.publish;
+
+import dev.weir.api.graph.NamedSink;
+import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.platform.Platform;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.StaleWriteCounter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The publishers of all sinks of one attempt on one worker. None waits for another. */
+public final class SinkPublishers {
+  private final Map<String, SinkPublisher> publishersBySink = new LinkedHashMap<>();
+
+  /** Any thread may call {@code reporter}. */
+  public SinkPublishers(
+      Platform platform,
+      Command.Deploy deployment,
+      List<NamedSink> sinks,
+      List<SourceNode<?>> sources,
+      StagedOutput stagedOutput,
+      RowConverter converter,
+      StaleWriteCounter staleWrites,
+      Consumer<Report> reporter) {
+    for (NamedSink sink : sinks) {
+      // Lag monitors follow the first sink.
+      List<SourceNode<?>> reportedSources = publishersBySink.isEmpty() ? sources : List.of();
+      publishersBySink.put(
+          sink.name(),
+          new SinkPublisher(
+              platform,
+              deployment,
+              sink,
+              reportedSources,
+              stagedOutput,
+              converter,
+              staleWrites,
+              reporter));
+    }
+  }
+
+  public void preparePublication() {
+    publishersBySink.values().forEach(SinkPublisher::preparePublication);
+  }
+
+  public void handleCommand(Command.PublicationCommand command) {
+    Objects.requireNonNull(publishersBySink.get(command.sink()), command.sink())
+        .handleCommand(command);
+  }
+
+  /** Returns the longest {@link DeliveryTimer#measureWindowNanos} of the current writes, or 0. */
+  public long measureDeliveryNanos() {
+    return publishersBySink.values().stream()
+        .mapToLong(SinkPublisher::measureDeliveryNanos)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns a failure that affects neither the job nor its output. */
+  public Optional<String> findWarning() {
+    return publishersBySink.values().stream()
+        .flatMap(publisher -> publisher.findWarning().stream())
+        .findFirst();
+  }
+
+  public void close() {
+    publishersBySink.values().forEach(SinkPublisher::close);
+  }
+}

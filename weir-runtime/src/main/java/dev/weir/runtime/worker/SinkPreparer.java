@@ -1,0 +1,151 @@
+package dev.weir.runtime.worker;
+
+import dev.weir.api.ConfigurationException;
+import dev.weir.api.graph.JobGraph;
+import dev.weir.api.graph.NamedSink;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.runtime.checkpoint.CheckpointLog;
+import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.runtime.restore.SinkUpgrade;
+import dev.weir.runtime.restore.StreamUpgrade;
+import dev.weir.state.storage.ObjectStore;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and prepares the sinks of a job's version. Blocks.
+ *
+ * <p>Invariant: in a job that may leave a sink behind, an unchanged sink is not asked, so its
+ * outage delays no restart. Its publisher checks it before any write.
+ */
+final class SinkPreparer {
+  /** Makes a call to a sink, and repeats it through an outage if the preparation should. */
+  interface ServerCaller {
+    <T> T callServer(Retrier.IoCall<T> call) throws IOException;
+  }
+
+  private final Command.Prepare command;
+  private final ServerCaller caller;
+  private final @Nullable JobShape saved;
+  private final @Nullable JobShape current;
+  private final SinkUpgrade upgrade;
+
+  /**
+   * Both shapes are null if the output is new.
+   *
+   * @param saved that of the last checkpoint
+   * @param current that of the version that is replaced
+   */
+  SinkPreparer(
+      Command.Prepare command,
+      JobGraph graph,
+      @Nullable JobShape saved,
+      @Nullable JobShape current,
+      ServerCaller caller) {
+    this.command = command;
+    this.caller = caller;
+    this.saved = saved;
+    this.current = current;
+    upgrade = new SinkUpgrade(saved, graph);
+  }
+
+  /** Returns the sinks that must have published all of their rows before this version starts. */
+  List<String> listChangedSinks(Set<String> droppedNames) {
+    Set<String> droppedSinks = new HashSet<>(droppedNames);
+    upgrade.getSinks().forEach(sink -> droppedSinks.remove(SinkUpgrade.DROP_PREFIX + sink.name()));
+    return upgrade.listChangedSinks().stream()
+        .filter(name -> !droppedSinks.contains(SinkUpgrade.DROP_PREFIX + name))
+        .toList();
+  }
+
+  /** Refuses the version if one of {@code changedSinks} has unpublished rows. */
+  void checkPublished(List<String> changedSinks) {
+    for (String name : changedSinks) {
+      if (!command.job().checkpoints().getPosition(name).isBehind()) continue;
+      boolean isRemoved = upgrade.getSinks().stream().noneMatch(sink -> sink.name().equals(name));
+      throw new ConfigurationException(
+          isRemoved
+              ? "The job no longer has the sink %1$s, whose unpublished rows would be lost. To accept that, add --drop-saved %2$s%1$s."
+                  .formatted(name, SinkUpgrade.DROP_PREFIX)
+              : "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change, nor a stream's key or its kind, appends or upserts. Resume the previous version and stop it first.");
+    }
+  }
+
+  private boolean isUnchanged(NamedSink sink) {
+    return current != null
+        && current.getOutput().combinesCheckpoints()
+        && upgrade.getSinks().size() > 1
+        && current
+            .getOutput()
+            .findSink(sink.name())
+            .filter(previous -> previous.location().equals(sink.sink().describeLocation()))
+            .isPresent()
+        && upgrade.hasSameStreams(current, sink);
+  }
+
+  /**
+   * Checks that each output belongs to the job's state. {@code objects} is the store below the
+   * job's prefix.
+   */
+  void checkOutputs(ObjectStore objects) throws IOException {
+    CheckpointLog log = command.job().checkpoints();
+    boolean isTrial = command.trialManifest() != null;
+    for (NamedSink sink : upgrade.getSinks()) {
+      if (isUnchanged(sink)) continue;
+      String ownerId = sink.getOwnerId(command.job().id());
+      Optional<CommitRecord> lastCommit = caller.callServer(sink.sink()::readLastCommit);
+      // In a trial, the job's own output advances while it is being checked.
+      if (!isTrial || lastCommit.filter(commit -> commit.jobId().equals(ownerId)).isEmpty())
+        OutputCheck.checkLastCommit(sink.sink(), lastCommit, ownerId, log.getPosition(sink.name()));
+      if (!isTrial) OutputCheck.checkOffsets(sink, lastCommit, objects, log);
+    }
+  }
+
+  /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
+  Map<String, Integer> prepareStreams() throws IOException {
+    Map<String, Integer> shardCounts =
+        new TreeMap<>(saved == null ? Map.of() : saved.shardCounts());
+    shardCounts.keySet().removeIf(stream -> !upgrade.keepsShards(stream));
+    for (NamedSink sink : upgrade.getSinks()) {
+      Map<String, Integer> counts =
+          isUnchanged(sink)
+              ? Objects.requireNonNull(current).shardCounts()
+              : caller.callServer(() -> prepareSink(sink));
+      for (OutputSchema<?> stream : sink.streams()) {
+        Integer count = counts.get(stream.name());
+        if (count == null) continue;
+        int keptCount =
+            stream.keyColumns().isEmpty() ? count : shardCounts.getOrDefault(stream.name(), count);
+        if (count < keptCount && command.job().checkpoints().findLastCheckpoint().isPresent()) {
+          throw new ConfigurationException(
+              "The stream %s has %d partitions in %s, but the job assigns its keys to %d. Add partitions until it has %d, and resume the job."
+                  .formatted(
+                      stream.name(), count, sink.sink().describeLocation(), keptCount, keptCount));
+        }
+        shardCounts.put(stream.name(), Math.min(count, keptCount));
+      }
+    }
+    return shardCounts;
+  }
+
+  private Map<String, Integer> prepareSink(NamedSink sink) throws IOException {
+    if (saved != null) {
+      Map<String, List<String>> savedKeys = StreamUpgrade.listUpsertKeys(saved);
+      savedKeys.keySet().retainAll(upgrade.listSavedStreams(sink));
+      sink.sink().checkSavedStreams(sink.streams(), savedKeys);
+    }
+    return sink.sink()
+        .prepareStreams(sink.streams(), command.configuration().settings().parallelism());
+  }
+}
