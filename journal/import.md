@@ -39,6 +39,16 @@ The slow large run spent 161 s in the kernel, the others 25 s. The figures below
 - 18 million windows as CSV, sorted by meter, took 73 CPU-s with a heap of 256 MB and 408 MB resident. Their empty `reading_mask` cell misses the decoder's path for integers.
   Their export took 98 CPU-s, and its import 112.
 
+## At 100 billion windows
+
+Three things would not have fitted 30 million meters with 3,360 windows each:
+
+- **The stored rows** took about 23 bytes for each window, or 2.3 TB beside 1.5 TB of tables, and 512 ranges would have read them in 18 million requests (calculated).
+  Each range's rows are now compressed in blocks of 64 KB, which gives 6.8 bytes, and a spill holds three times the rows. With 512 ranges, zstd's levels -1, 1 and 3 gave 164, 152 and 154 MB for 23 million windows, and blocks of 128 KB gave 152.
+- **The copy at the submission** passes through one worker, and needs the state's space again. `--share-tables` stores a marker in the import, and a job then references its tables as it does those of a savepoint.
+  It is not the default, because nothing can stop a user from deleting the import. Expired tables of a shared import are never deleted.
+- **Each shard listed all tables twice** after its ranges. Now only the shard that finds all ranges built does.
+
 ## Faults that tests found
 
 - `weir run --from-import` could not be repeated, because a job with state refuses any origin. The command now omits the origin that its job has started from.

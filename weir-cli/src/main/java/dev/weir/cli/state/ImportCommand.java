@@ -112,6 +112,16 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--shards", paramLabel = "N", description = "The number of processes.")
   private int shardCount = 1;
 
+  /**
+   * Saves the copy, and half of the store's space. It is off by default, because deleting the
+   * import then loses a job's state. Turn it on for state too large to copy (journal/import.md).
+   */
+  @Option(
+      names = "--share-tables",
+      description =
+          "Jobs read the import's tables instead of copying them, so keep it while they exist.")
+  private boolean sharesTables;
+
   @Option(names = "--threads", paramLabel = "N", description = "Default: the core count.")
   private int threadCount = Machine.getCoreCount();
 
@@ -217,24 +227,17 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private String runStep(StateImport stateImport) throws IOException, InterruptedException {
-    return switch (step) {
-      case null -> describeManifest(stateImport.importRows());
-      case READ -> {
-        stateImport.readRows();
-        yield "Shard %d of the import %s has read its rows.".formatted(shard, name);
-      }
-      case BUILD ->
-          stateImport
-              .buildRanges()
-              .map(this::describeManifest)
-              .orElse(
-                  "Shard %d of the import %s has built its ranges; other shards have not."
-                      .formatted(shard, name));
-    };
-  }
-
-  private String describeManifest(CheckpointManifest manifest) {
-    long byteCount = manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum();
+    if (step == Step.READ) {
+      stateImport.readRows();
+      return "Shard %d of the import %s has read its rows.".formatted(shard, name);
+    }
+    Optional<CheckpointManifest> manifest =
+        step == null ? Optional.of(stateImport.importRows()) : stateImport.buildRanges();
+    if (manifest.isEmpty())
+      return "Shard %d of the import %s has built its ranges; other shards have not."
+          .formatted(shard, name);
+    if (sharesTables) stateImport.shareTables();
+    long byteCount = manifest.get().streamHandles().mapToLong(StateHandle::stateByteCount).sum();
     return "The import %1$s is complete, with %2$s of state. Start the job with --from-import %1$s."
         .formatted(name, Formats.formatBytes(byteCount));
   }

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
+import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +155,32 @@ class MeterImportTest extends ProcessTest {
     weir.runCommand(RUN);
 
     assertThat(readRows(output, "billing", "reading_count")).endsWith("503");
+  }
+
+  @Test
+  void readsSharedTablesInPlaceAndLeavesThemAfterExpiry() throws Exception {
+    String history = "generate://?meters=1500&rounds=96&start=2021-01-29T00:00:00Z";
+    String flags = " --input readings --output output --retention 1d";
+    weir.runCommand(
+        "state import meter --snapshots state/snapshots --name old --share-tables --totals %1$s --windows %1$s%2$s"
+            .formatted(history, flags));
+    Path snapshots = directory.resolve("state/snapshots");
+    try (ObjectStore store = ObjectStores.openStore(snapshots.toString())) {
+      List<ObjectInfo> importedObjects = store.listObjects("jobs/_import-old/");
+
+      weir.runCommand("generate --output readings --rounds 70 --late 0.01 --history " + history);
+      weir.runCommand("run meter --directory state --from-import old --parallelism 3" + flags);
+
+      weir.runCommand("verify --history " + history + flags);
+      assertThat(store.listObjects("jobs/_import-old/")).isEqualTo(importedObjects);
+      assertThat(countBytes(store.listObjects("jobs/")) - countBytes(importedObjects))
+          .as("the bytes of the job's own objects")
+          .isLessThan(countBytes(importedObjects) / 2);
+    }
+  }
+
+  private static long countBytes(List<ObjectInfo> objects) {
+    return objects.stream().mapToLong(ObjectInfo::byteCount).sum();
   }
 
   @Test

@@ -24,6 +24,9 @@ public record SavepointOrigin(
   /** The details of a position in an import from rows, which no source can continue. */
   public static final String IMPORT_POSITION = "import/1";
 
+  /** An import that has an object below this prefix is read in place, and not copied. */
+  public static final String SHARED_IMPORT_PREFIX = "shared/";
+
   private static final Pattern IMPORT_NAME_PATTERN = Pattern.compile("[\\w-]{1,63}");
 
   /** Returns the job id under which a store has the backups named {@code backupName}. */

@@ -26,12 +26,13 @@ final class ImportObjects {
   static final String WORK_PREFIX = "work/";
 
   /**
-   * An object with one segment for each key range: its rows, and then their CRC32C.
+   * An object with one segment for each key range; see {@link SegmentWriter}.
    *
    * @param segmentLengths by range; 0 for a range without rows
+   * @param isCompressed false in version 1
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Spill(String objectName, int[] segmentLengths) {}
+  record Spill(String objectName, int[] segmentLengths, boolean isCompressed) {}
 
   /** The rows of one partition of an input. */
   record PartitionRows(
@@ -51,7 +52,7 @@ final class ImportObjects {
   /** One kind of result. */
   record Results<T>(String prefix, DocumentFormat<T> format) {
     private Results(String kind, Class<T> type) {
-      this(WORK_PREFIX + kind + "/", new DocumentFormat<>("import-" + kind, 1, type, 32 << 10));
+      this(WORK_PREFIX + kind + "/", new DocumentFormat<>("import-" + kind, 2, type, 32 << 10));
     }
 
     void storeResult(ObjectStore objects, String key, T result) throws IOException {

@@ -44,6 +44,9 @@ final class RangeBuilder {
   private record Importer<T extends Record>(
       ImportInput<T> input, Codec<T> rowCodec, Consumer<T> action) {}
 
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Segment(int partitionIndex, Spill spill, byte[] bytes) {}
+
   private record PendingRow<T>(Consumer<T> action, T row, int partitionIndex, long offset) {
     void importRow() {
       action.accept(row);
@@ -141,18 +144,25 @@ final class RangeBuilder {
   }
 
   private void sortRows(TimeSorter sorter, ExecutorService executor) throws IOException {
-    List<Integer> partitionIndexes = new ArrayList<>();
-    List<ReadAhead.SizedRead<byte[]>> reads = new ArrayList<>();
+    List<ReadAhead.SizedRead<Segment>> reads = new ArrayList<>();
     for (int index = 0; index < partitions.size(); index++) {
+      int partitionIndex = index;
       for (Spill spill : partitions.get(index).spills()) {
         if (spill.segmentLengths()[range] == 0) continue;
-        partitionIndexes.add(index);
         reads.add(
-            new ReadAhead.SizedRead<>(spill.segmentLengths()[range], () -> readSegment(spill)));
+            new ReadAhead.SizedRead<>(
+                spill.segmentLengths()[range],
+                () -> new Segment(partitionIndex, spill, readSegment(spill))));
       }
     }
-    ReadAhead<byte[]> segments = new ReadAhead<>(reads, resources.getBufferBytes() / 4, executor);
-    for (int index : partitionIndexes) sortSegment(index, segments.takeResult(), sorter);
+    ReadAhead<Segment> segments = new ReadAhead<>(reads, resources.getBufferBytes() / 4, executor);
+    try (SegmentReader reader = new SegmentReader(sorter)) {
+      for (int index = 0; index < reads.size(); index++) {
+        Segment segment = segments.takeResult();
+        reader.sortSegment(
+            segment.partitionIndex(), segment.bytes(), segment.spill().isCompressed());
+      }
+    }
   }
 
   private byte[] readSegment(Spill spill) throws IOException {
@@ -164,18 +174,6 @@ final class RangeBuilder {
     Checksums.checkChecksum(
         spill.objectName(), bytes, 0, rowBytes, LittleEndian.getInt(bytes, rowBytes));
     return bytes;
-  }
-
-  private static void sortSegment(int partitionIndex, byte[] segment, TimeSorter sorter)
-      throws IOException {
-    ByteArrayInput rows = new ByteArrayInput(segment);
-    for (long offset = 0, time = 0; rows.getPosition() < segment.length - Integer.BYTES; ) {
-      offset += rows.readSignedVarLong();
-      time += rows.readSignedVarLong();
-      int length = (int) rows.readSignedVarLong();
-      sorter.addRow(time, partitionIndex, offset, segment, rows.getPosition(), length);
-      rows.setPosition(rows.getPosition() + length);
-    }
   }
 
   private void importRows(

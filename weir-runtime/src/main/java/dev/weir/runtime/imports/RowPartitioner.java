@@ -1,11 +1,11 @@
 package dev.weir.runtime.imports;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.ImportInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
-import dev.weir.api.codec.LittleEndian;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
@@ -15,7 +15,6 @@ import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.imports.ImportObjects.Spill;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.ObjectStore;
-import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,12 +22,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads one partition, and stores its rows divided by key range. In a segment, each row follows
- * three numbers: the differences to the previous row's offset and time, and its length.
- */
+/** Reads one partition, and stores its rows divided by key range. */
 final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
   private static final int RECORDS_PER_READ = 1024;
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
+  private static final int COMPRESSION_LEVEL = 1;
 
   private final ImportInput<T> input;
   private final Source<T> source;
@@ -40,9 +38,8 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
   private final ByteArrayOutput key = new ByteArrayOutput(64);
   private final ByteArrayOutput encodedRow = new ByteArrayOutput(256);
   private final ByteArrayOutput spill = new ByteArrayOutput(0);
-  private final ByteArrayOutput[] segments;
-  private final long[] previousOffsets;
-  private final long[] previousTimes;
+  private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+  private final SegmentWriter[] segments;
   private final List<Spill> spills = new ArrayList<>();
   private int bufferedBytes;
   private long rowCount;
@@ -61,16 +58,17 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
     this.bufferBytes = bufferBytes;
     rowCodec = Codecs.forCompactRecord(this.input.rowType());
     keyCodec = input.target().getKeyCodec();
-    segments = new ByteArrayOutput[rangeCount];
-    Arrays.setAll(segments, _ -> new ByteArrayOutput(0));
-    previousOffsets = new long[segments.length];
-    previousTimes = new long[segments.length];
+    segments = new SegmentWriter[rangeCount];
+    int blockBytes = Math.min(MAX_BLOCK_BYTES, bufferBytes / 2 / rangeCount);
+    ByteArrayOutput frame = new ByteArrayOutput(0);
+    Arrays.setAll(segments, _ -> new SegmentWriter(compressor, frame, blockBytes));
   }
 
   PartitionRows partitionRows(String digest, int inputIndex)
       throws IOException, InterruptedException {
     Semaphore notifications = new Semaphore(0);
-    try (SourceReader<T> reader = source.openReader(List.of(start), notifications::release)) {
+    try (compressor;
+        SourceReader<T> reader = source.openReader(List.of(start), notifications::release)) {
       ReadStatus status;
       do {
         if (Thread.interrupted()) throw new InterruptedException();
@@ -79,8 +77,8 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
         if (status == ReadStatus.FETCHING || status == ReadStatus.CAUGHT_UP)
           notifications.acquire();
       } while (status != ReadStatus.FINISHED);
+      storeSpill();
     }
-    if (bufferedBytes > 0) storeSpill();
     return new PartitionRows(
         digest, inputIndex, start, source.describePartition(start), rowCount, spills);
   }
@@ -92,18 +90,10 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
       int keyLength = ImportPlan.appendKey(input, keyCodec, row, key);
       int range =
           KeyGroups.getOwnerIndex(KeyGroups.hashKey(key.getArray(), 0, keyLength), segments.length);
-      ByteArrayOutput segment = segments[range];
-      int previousLength = segment.getLength();
-      segment.writeSignedVarLong(offset - previousOffsets[range]);
       long time = input.timeSelector().applyAsLong(row);
-      segment.writeSignedVarLong(time - previousTimes[range]);
       encodedRow.truncateTo(0);
       rowCodec.writeValue(row, encodedRow);
-      segment.writeSignedVarLong(encodedRow.getLength());
-      segment.writeBytes(encodedRow.getArray(), 0, encodedRow.getLength());
-      previousTimes[range] = time;
-      previousOffsets[range] = offset;
-      bufferedBytes += segment.getLength() - previousLength;
+      bufferedBytes += segments[range].addRow(offset, time, encodedRow);
       rowCount++;
       return true;
     } catch (ConfigurationException failure) {
@@ -126,28 +116,12 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
 
   private void storeSpill() throws IOException {
     spill.truncateTo(0);
-    spill.reserveBytes(bufferedBytes + segments.length * Integer.BYTES);
-    byte[] content = spill.getArray();
-    int[] lengths = new int[segments.length];
-    int contentLength = 0;
-    for (int range = 0; range < segments.length; range++) {
-      int rowBytes = segments[range].getLength();
-      if (rowBytes == 0) continue;
-      System.arraycopy(segments[range].getArray(), 0, content, contentLength, rowBytes);
-      LittleEndian.putInt(
-          content,
-          contentLength + rowBytes,
-          Checksums.computeChecksum(content, contentLength, rowBytes));
-      lengths[range] = rowBytes + Integer.BYTES;
-      contentLength += lengths[range];
-      // Each segment may be the largest of some spill, so only one of a usual size is reused.
-      if (rowBytes > 2L * bufferBytes / segments.length) segments[range] = new ByteArrayOutput(0);
-      else segments[range].truncateTo(0);
-    }
-    Arrays.fill(previousOffsets, 0);
-    Arrays.fill(previousTimes, 0);
+    int[] lengths =
+        Arrays.stream(segments).mapToInt(segment -> segment.moveSegment(spill)).toArray();
     bufferedBytes = 0;
+    if (spill.getLength() == 0) return;
     var names = ImportObjects.createNames(ImportObjects.WORK_PREFIX + "rows/spill");
-    spills.add(new Spill(objects.uploadObject(names, content, contentLength), lengths));
+    String objectName = objects.uploadObject(names, spill.getArray(), spill.getLength());
+    spills.add(new Spill(objectName, lengths, /* isCompressed= */ true));
   }
 }

@@ -24,6 +24,7 @@ import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -92,14 +93,25 @@ public final class StateImport {
   /** Builds this shard's ranges. Returns the manifest, unless other shards' ranges are missing. */
   public Optional<CheckpointManifest> buildRanges() throws IOException, InterruptedException {
     try {
-      if (findManifest(planDigest).isEmpty()) buildMissingRanges();
+      if (findManifest(planDigest).isEmpty() && !buildMissingRanges()) return Optional.empty();
     } catch (ObjectNotFoundException | RequestException failure) {
       // Another shard may have completed the import, and deleted the intermediate results.
       if (findManifest(planDigest).isEmpty()) throw failure;
     }
-    Optional<CheckpointManifest> manifest = findManifest(planDigest);
-    if (manifest.isPresent()) deleteUnusedObjects();
+    List<String> names = listNames(ObjectNames.DATA_PREFIX).toList();
+    Optional<CheckpointManifest> manifest = findManifest(names, planDigest);
+    if (manifest.isPresent()) deleteUnusedObjects(names);
     return manifest;
+  }
+
+  /** Makes each job that starts from now on read this import's tables, instead of copying them. */
+  public void shareTables() throws IOException {
+    if (!objects.listObjects(SavepointOrigin.SHARED_IMPORT_PREFIX).isEmpty()) return;
+    var _ =
+        objects.uploadObject(
+            ImportObjects.createNames(SavepointOrigin.SHARED_IMPORT_PREFIX + "do-not-delete"),
+            "Jobs read the objects of this import. Deleting them loses those jobs' state.\n"
+                .getBytes(StandardCharsets.UTF_8));
   }
 
   /** An import that fails from here on must not be completed with this shard's earlier rows. */
@@ -178,25 +190,33 @@ public final class StateImport {
     return partitions;
   }
 
-  private void buildMissingRanges() throws IOException, InterruptedException {
+  /**
+   * Returns false if other shards have not finished. That needs no listing of the tables, which
+   * would take every shard of a large import a minute.
+   */
+  private boolean buildMissingRanges() throws IOException, InterruptedException {
     List<PartitionRows> partitions = loadPartitions();
     String checkpointId = computeCheckpointId(partitions.stream().map(PartitionRows::digest));
     Set<String> storedKeys = RANGES.listNamesByKey(objects).keySet();
     Map<String, List<String>> keysByFunction = new HashMap<>();
+    List<String> ownKeys = new ArrayList<>();
     List<Callable<RangeState>> calls = new ArrayList<>();
     for (String function : plan.listFunctionNames()) {
       List<PartitionRows> own = selectPartitions(partitions, function);
       for (int range = 0; range < plan.parallelism() && !own.isEmpty(); range++) {
         String key = ImportObjects.computeDigest(checkpointId, function, range);
         keysByFunction.computeIfAbsent(function, _ -> new ArrayList<>()).add(key);
-        if (range % plan.shardCount() == shard && !storedKeys.contains(key))
-          calls.add(createBuild(own, function, range, key));
+        if (range % plan.shardCount() != shard) continue;
+        ownKeys.add(key);
+        if (!storedKeys.contains(key)) calls.add(createBuild(own, function, range, key));
       }
     }
     var _ = ParallelCalls.runCalls(resources.threadCount(), calls);
     Map<String, String> namesByKey = RANGES.listNamesByKey(objects);
-    if (keysByFunction.values().stream().allMatch(namesByKey.keySet()::containsAll))
-      storeManifest(checkpointId, partitions, keysByFunction, namesByKey);
+    if (!keysByFunction.values().stream().allMatch(namesByKey.keySet()::containsAll))
+      return !namesByKey.keySet().containsAll(ownKeys); // Only a completion deletes results.
+    storeManifest(checkpointId, partitions, keysByFunction, namesByKey);
+    return true;
   }
 
   private List<PartitionRows> selectPartitions(List<PartitionRows> partitions, String function) {
@@ -276,9 +296,15 @@ public final class StateImport {
 
   /** Refuses a manifest whose {@code checkpointId} does not start with {@code idPrefix}. */
   private Optional<CheckpointManifest> findManifest(String idPrefix) throws IOException {
-    List<String> names = listManifestNames();
-    if (names.isEmpty()) return Optional.empty();
-    CheckpointManifest manifest = CheckpointManifest.FORMAT.readDocument(objects, names.getFirst());
+    return findManifest(listManifestNames(), idPrefix);
+  }
+
+  private Optional<CheckpointManifest> findManifest(List<String> names, String idPrefix)
+      throws IOException {
+    Optional<String> manifestName = names.stream().filter(ObjectNames::isManifestName).findFirst();
+    if (manifestName.isEmpty()) return Optional.empty();
+    CheckpointManifest manifest =
+        CheckpointManifest.FORMAT.readDocument(objects, manifestName.get());
     if (!String.valueOf(manifest.checkpointId()).startsWith(idPrefix))
       throw createCompletedFailure();
     return Optional.of(manifest);
@@ -293,14 +319,13 @@ public final class StateImport {
   }
 
   /** Two shards that end together store a manifest each. */
-  private void deleteUnusedObjects() throws IOException {
-    List<String> names = new ArrayList<>(listNames(ObjectNames.DATA_PREFIX).toList());
+  private void deleteUnusedObjects(List<String> dataNames) throws IOException {
+    List<String> names = new ArrayList<>(dataNames);
     Set<String> usedNames = new HashSet<>();
     for (String objectName : names) {
       if (ObjectNames.isManifestName(objectName))
         usedNames.addAll(GarbageFinder.readReferences(objects, objectName));
     }
-    if (usedNames.isEmpty()) return;
     names.removeAll(usedNames);
     names.addAll(listNames(ImportObjects.WORK_PREFIX).toList());
     objects.deleteObjects(names);

@@ -62,7 +62,14 @@ public final class StoredCheckpoints {
         manifests,
         isInputReplaced,
         !isInputReplaced && !requested.isOldOutputIgnored(),
-        /* isShared= */ false);
+        isSharedImport(store, jobId));
+  }
+
+  private static boolean isSharedImport(ObjectStore store, String jobId) throws IOException {
+    return jobId.startsWith(SavepointOrigin.IMPORT_ID_PREFIX)
+        && !store
+            .listObjects(JobRecord.getPrefix(jobId) + SavepointOrigin.SHARED_IMPORT_PREFIX)
+            .isEmpty();
   }
 
   private static boolean lacksPositions(ObjectStore store, String jobId, CheckpointRef ref)
