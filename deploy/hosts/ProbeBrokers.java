@@ -17,7 +17,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /**
  * One of many stock clients that together measure what the brokers accept and serve. At fixed
  * times, all write their part of a burst of a job's own rows to a topic with as many partitions as
- * the job's, and wait for all replicas. Then they read the job's input.
+ * the job's, and wait until all replicas have synced it. Then they read the job's input.
  *
  * <p>Arguments: SERVERS INPUT_TOPIC ROW_TOPIC CLIENT_INDEX CLIENT_COUNT START_EPOCH_SECONDS
  * READ_OFFSET_SECONDS, and OFFSET_SECONDS:ROW_COUNT for each burst.
@@ -120,7 +120,9 @@ public final class ProbeBrokers {
 
   private void createTopic(String topic, int partitionCount) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
-      admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 3))).all().get();
+      NewTopic syncedTopic =
+          new NewTopic(topic, partitionCount, (short) 3).configs(Map.of("flush.messages", "1"));
+      admin.createTopics(List.of(syncedTopic)).all().get();
     }
   }
 

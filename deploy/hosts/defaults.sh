@@ -14,6 +14,8 @@ KAFKA_PROPERTIES=()
 # Each object is spread over MINIO_SET_SIZE hosts, of which MINIO_PARITY may be lost. The size must divide the host count.
 # docs/stores.md compares the layouts. Neither value can change once MinIO has formatted its drives.
 MINIO_SET_SIZE=2 MINIO_PARITY=1
+# If this has 2 to 16 directories, each object is instead striped over those of one host, and no host may be lost.
+MINIO_STRIPE_DIRECTORIES=()
 # Flags for "weir worker".
 WORKER_FLAGS=(--warm-up)
 
@@ -46,6 +48,28 @@ read_store_key() { { read -r access_key && read -r secret_key; } <"$STORE_KEY_FI
 send_store_request() {
   curl --config - --silent --show-error --fail --aws-sigv4 aws:amz:us-east-1:s3 \
     --header x-amz-content-sha256:UNSIGNED-PAYLOAD "$@" <<<"user = \"$access_key:$secret_key\""
+}
+
+# Prints the ID by which MinIO assigns objects to sets. Any server that is up can tell it.
+read_deployment_id() {
+  local peer
+  for peer in $(shuf -e "${MINIO_HOSTS[@]}"); do
+    send_store_request --max-time 20 "http://$peer:$MINIO_PORT/minio/admin/v3/info?metrics=false" |
+      grep -oP '"deploymentID":"\K[^"]+' && return
+  done
+  echo "${0##*/}: none of MINIO_HOSTS answers; start minio and bucket first" >&2
+  return 1
+}
+
+export_store_variables() {
+  local shard_counts=$((MINIO_SET_SIZE - MINIO_PARITY))+$MINIO_PARITY
+  ((${#MINIO_STRIPE_DIRECTORIES[@]} == 0)) || shard_counts=1+0
+  read_store_key
+  WEIR_S3_ENDPOINTS=$(join_hosts http:// ":$MINIO_PORT" "${MINIO_HOSTS[@]}")
+  [[ -n ${WEIR_S3_MINIO_LAYOUT:-} ]] || WEIR_S3_MINIO_LAYOUT=$(read_deployment_id):$shard_counts
+  export WEIR_S3_ENDPOINTS WEIR_S3_MINIO_LAYOUT
+  export AWS_ACCESS_KEY_ID=$access_key AWS_SECRET_ACCESS_KEY=$secret_key AWS_EC2_METADATA_DISABLED=true
+  export WEIR_S3_ALLOW_HTTP=true # start-service configures no TLS for MinIO.
 }
 
 kafka_servers=$(join_hosts "" ":$KAFKA_PORT" "${KAFKA_HOSTS[@]}")

@@ -8,16 +8,20 @@ JOB_NAME=meter
 METER_COUNT=30000000
 # The parallelism, and the number of input partitions.
 TASK_COUNT=512
-LOAD_FLAGS=(--dirty 0.02 --skew 0.01 --late 0.001)
+SKEW=0.01
+LOAD_FLAGS=(--dirty 0.02 --late 0.001)
 JOB_FLAGS=(--checkpoint-interval 1s)
+# The imported windows of each meter. 3360 fill the retention.
+HISTORY_WINDOW_COUNT=0
 
-# The schedule, in ascending seconds after the start of the load. CLOSE_SECONDS and END_SECONDS must be multiples of 15.
-SUBMIT_SECONDS=10
-STEADY_SECONDS=90
-CLOSE_SECONDS=180
-SILENCE_SECONDS=(240 285 330)
-STOP_SECONDS=375
-RESUME_SECONDS=675
+# Each entry is "SECONDS ACTION [ARGUMENT]", in ascending seconds after the start of the load. load-test-actions.sh has the actions.
+SCHEDULE=("0 start" "90 steady" "180 close" "240 silence 0" "285 silence 1" "330 silence 2" "375 stop" "500 return" "675 drain")
+# The times of close and storm, and END_SECONDS, must be multiples of 15. After a history, all windows close at 900 s.
 END_SECONDS=855
+STORM_SECONDS=300
 # The drain ends when the lag is below this value.
 DRAINED_LAG_SECONDS=10
+# A rolling restart takes this many workers at a time, at this interval.
+RESTART_GROUP_SIZE=8 RESTART_INTERVAL_SECONDS=30
+# Workers whose hosts are destroyed during the run, and which therefore verify nothing.
+DESTROYED_HOSTS=()

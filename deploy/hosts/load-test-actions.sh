@@ -1,0 +1,75 @@
+# shellcheck shell=bash disable=SC2154
+# The actions of run-load-test's SCHEDULE. Each runs on every host, and gets its seconds and its argument.
+
+# These only begin a phase of the summary. The generator causes the close and the storm, and the operator destroys a host.
+run_start_action() { :; }
+run_steady_action() { :; }
+run_close_action() { :; }
+run_storm_action() { :; }
+run_destroy_action() { :; }
+
+# Runs "weir COMMAND" for the job on CONTROL_HOST, and logs its duration.
+run_job_command() {
+  [[ $host == "$CONTROL_HOST" ]] || return 0
+  local TIMEFORMAT="weir $1 took %1R s"
+  { time "$weir" "$1" "$JOB_NAME" "${cluster_flags[@]}" "${@:2}"; } 2>&1 | tee -a "$LOG_DIRECTORY/commands.txt"
+}
+
+run_savepoint_action() { run_job_command savepoint; }
+run_upgrade_action() { run_job_command upgrade "${@:2}"; }
+run_stop_action() { run_job_command stop; }
+
+is_lag_below() { tail -n 1 "$LOG_DIRECTORY/lag.txt" | awk -F '[ =]' -v limit="$1" '{ exit !($6 < limit) }'; }
+
+run_drain_action() {
+  [[ $host == "$CONTROL_HOST" ]] || return 0
+  run_job_command resume
+  until is_lag_below "$DRAINED_LAG_SECONDS" || ((EPOCHSECONDS > start_epoch_seconds + END_SECONDS)); do sleep 1; done
+  if is_lag_below "$DRAINED_LAG_SECONDS"; then record_phase drained; fi
+}
+
+is_worker_in_range() { has_role worker && (($1 <= $(find_worker_index) && $(find_worker_index) < $2)); }
+
+signal_service() { kill "-$1" "$(<"$LOG_DIRECTORY/$2.pid")"; }
+
+# A process whose parent has exited can remain as a zombie.
+is_service_running() { grep -qs '^State:\s*[^Z[:space:]]' "/proc/$(<"$LOG_DIRECTORY/$1.pid")/status"; }
+
+end_service() {
+  is_service_running "$2" || return 0
+  signal_service "$1" "$2"
+  while is_service_running "$2"; do sleep 0.1; done
+}
+
+# The worker with the given index is silent until the action "return".
+run_silence_action() { if is_worker_in_range "$2" $(($2 + 1)); then signal_service STOP worker; fi; }
+
+run_return_action() { if has_role worker; then signal_service CONT worker; fi; }
+
+# The given number of workers, from the last index, fall silent together.
+run_lose_action() {
+  if is_worker_in_range $((${#WORKER_HOSTS[@]} - $2)) ${#WORKER_HOSTS[@]}; then signal_service STOP worker; fi
+}
+
+# A rolling restart of all workers, which keep their disks.
+run_restart_action() {
+  has_role worker || return 0
+  local group_index=$(($(find_worker_index) / RESTART_GROUP_SIZE))
+  sleep_until $(($1 + group_index * RESTART_INTERVAL_SECONDS))
+  signal_service CONT worker
+  end_service TERM worker
+  start_nodes worker
+}
+
+# All workers and coordinators are killed, and start on empty disks.
+run_wipe_action() {
+  local service
+  for service in coordinator worker; do
+    has_role "$service" || continue
+    end_service KILL "$service"
+    mv "$DATA_DIRECTORY/$service" "$DATA_DIRECTORY/$service-deleted"
+    rm -r "$DATA_DIRECTORY/$service-deleted" &
+    start_nodes "$service"
+  done
+  wait
+}
