@@ -9,7 +9,7 @@ public interface SessionContext {
 
   /**
    * Returns the epoch. It is higher after each recovery; several sessions may open in turn in one
-   * epoch.
+   * epoch. A session may continue into the epoch that follows a planned restart.
    */
   long getEpoch();
 

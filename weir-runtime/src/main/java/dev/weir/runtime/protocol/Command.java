@@ -148,8 +148,11 @@ public sealed interface Command {
   /**
    * Announces a planned switch. The tasks of {@code attempt} stop and keep their rows for the next
    * one, and it only publishes until its {@link Cancel}.
+   *
+   * @param keepsSession whether the next attempt has the same definition, and one sink with a fixed
+   *     primary
    */
-  record Retire(AttemptId attempt) implements Command {}
+  record Retire(AttemptId attempt, boolean keepsSession) implements Command {}
 
   /** Releases the code and the files of all other jobs, which have ended or were refused. */
   record RetainJobs(List<String> jobIds) implements Command {}

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -58,13 +59,19 @@ final class SinkPublisher implements SessionContext {
   private final Consumer<Report> reporter;
   private final OffsetReporter offsetReporter;
   private final EventLoop loop;
+  private final SessionSlot slot;
   private volatile boolean isClosed;
+  private volatile boolean isSlotDetached;
 
   /** Null unless shards are being written. */
   private final AtomicReference<@Nullable DeliveryTimer> deliveryTimer = new AtomicReference<>();
 
   private boolean isEpochRefused;
+
+  /** Null while the session is in {@link #slot}. */
   private @Nullable SinkSession session;
+
+  private MovableContext sessionContext = new MovableContext(this);
   private Optional<CommitRecord> lastCommit = Optional.empty();
   private @Nullable OpenTransaction open;
 
@@ -108,20 +115,22 @@ final class SinkPublisher implements SessionContext {
         new OffsetReporter(
             sources, deployment.firstCheckpoint(), platform.scheduler(), this::checkEpoch);
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
+    slot = new SessionSlot(deployment, platform.scheduler().getBlockingExecutor());
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
   }
 
   /**
    * Takes work off the first publication, which retries a failure. The primary opens its session,
-   * which fences the previous attempt.
+   * which fences the previous attempt, unless it can continue that of {@code previous}.
    */
-  void preparePublication() {
+  void preparePublication(@Nullable SessionSlot previous) {
     int workerCount = deployment.placement().workers().size();
     if (deployment.workerIndex()
         == deployment.shape().getOutput().getFirstPrimary(output.name(), workerCount)) {
       runStep(
           NO_TRY_NUMBER,
           () -> {
+            if (previous != null && previous.isPredecessorOf(deployment)) resumeSession(previous);
             getOrOpenSession();
             reporter.accept(new Report.SinkOpened(deployment.attempt()));
           });
@@ -266,6 +275,10 @@ final class SinkPublisher implements SessionContext {
           reporter.accept(
               new Report.Published(deployment.attempt(), output.name(), command.tryNumber()));
           current.transaction().close();
+          slot.putSession(
+              new SessionSlot.IdleSession(
+                  Objects.requireNonNull(session), sessionContext, current.commit()));
+          session = null;
         });
   }
 
@@ -288,8 +301,15 @@ final class SinkPublisher implements SessionContext {
     return offsetReporter.findFailure();
   }
 
+  /** Passes the ownership of the slot to the caller. This publisher goes on using it. */
+  SessionSlot detachSlot() {
+    isSlotDetached = true;
+    return slot;
+  }
+
   void close() {
     isClosed = true;
+    if (!isSlotDetached) slot.close();
     loop.execute(offsetReporter::close);
     loop.execute(this::closeSession);
     loop.execute(this::closeIdleWriter);
@@ -344,13 +364,24 @@ final class SinkPublisher implements SessionContext {
     }
   }
 
+  private void resumeSession(SessionSlot source) {
+    SessionSlot.IdleSession idle = session == null ? source.takeSession() : null;
+    if (idle == null) return;
+    session = idle.session();
+    sessionContext = idle.context();
+    sessionContext.setOwner(this);
+    lastCommit = Optional.of(idle.lastCommit());
+  }
+
   private SinkSession getOrOpenSession() throws IOException {
+    resumeSession(slot);
     if (session != null) return session;
     platform.observer().observeStep(ProtocolStep.SESSION_OPENING);
     // The first check stops most stale workers from fencing the current session. The second covers
     // a pause between the check and the opening.
     checkEpoch();
-    SinkSession opened = sink.openSession(this);
+    sessionContext = new MovableContext(this);
+    SinkSession opened = sink.openSession(sessionContext);
     session = opened;
     checkEpoch();
     lastCommit = opened.getLastCommit();
@@ -424,6 +455,7 @@ final class SinkPublisher implements SessionContext {
   }
 
   private void closeSession() {
+    if (!isClosed) resumeSession(slot);
     OpenTransaction abandoned = open;
     open = null;
     try (SinkSession _ = session) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The publishers of all sinks of one attempt on one worker. None waits for another. */
 public final class SinkPublishers {
@@ -44,8 +45,14 @@ public final class SinkPublishers {
     }
   }
 
-  public void preparePublication() {
-    publishersBySink.values().forEach(SinkPublisher::preparePublication);
+  /** {@code previous} is from the {@link #detachSlot} of an earlier attempt. */
+  public void preparePublication(@Nullable SessionSlot previous) {
+    publishersBySink.values().forEach(publisher -> publisher.preparePublication(previous));
+  }
+
+  /** Requires a job with one sink whose primary is fixed. The caller closes the result. */
+  public SessionSlot detachSlot() {
+    return publishersBySink.values().iterator().next().detachSlot();
   }
 
   public void handleCommand(Command.PublicationCommand command) {

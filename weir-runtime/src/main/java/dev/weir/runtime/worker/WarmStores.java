@@ -7,6 +7,7 @@ import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
+import dev.weir.runtime.publish.SessionSlot;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
@@ -27,8 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state that this worker holds for one job's next attempt: of the tasks that it is going to
- * get, and of those that it has run until a planned switch. Runs in the worker's event loop.
+ * The state and the sink session that this worker holds for one job's next attempt: of the tasks
+ * that it is going to get, and of those that it has run until a planned switch. Runs in the
+ * worker's event loop.
  *
  * <p>Invariant: all of it is from checkpoints of {@link #attempt}, and only the next epoch gets it.
  */
@@ -46,6 +48,7 @@ final class WarmStores {
   private final Executor executor;
   private final Map<StoreKey, WarmStore> storesByKey = new LinkedHashMap<>();
   private Command.@Nullable WarmUp nextCommand;
+  private @Nullable SessionSlot sessionSlot;
   private boolean isLoading;
   private boolean isRetired;
   private int idleTickCount;
@@ -156,12 +159,24 @@ final class WarmStores {
     return result;
   }
 
+  void setSessionSlot(SessionSlot slot) {
+    sessionSlot = slot;
+  }
+
+  /** The caller closes the result. */
+  @Nullable SessionSlot takeSessionSlot() {
+    SessionSlot taken = sessionSlot;
+    sessionSlot = null;
+    return taken;
+  }
+
   /** Counts a tick, and returns whether the stores have been unused for too long. */
   boolean countIdleTick() {
     return ++idleTickCount > Timeouts.countTicks(IDLE_TIMEOUT);
   }
 
   void close() {
+    if (sessionSlot != null) sessionSlot.close();
     nextCommand = null;
     retainStores(Set.of());
   }

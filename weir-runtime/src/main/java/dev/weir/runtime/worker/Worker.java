@@ -218,7 +218,8 @@ public final class Worker implements AutoCloseable {
     released.forEach(WarmStores::close);
   }
 
-  private void retireAttempt(AttemptId id) {
+  private void retireAttempt(Command.Retire command) {
+    AttemptId id = command.attempt();
     WarmStores successor = getWarmStores(id);
     successor.recordRetirement(Map.of());
     findAttempt(attemptsByJobId, id)
@@ -226,7 +227,7 @@ public final class Worker implements AutoCloseable {
             attempt -> {
               retiredByJobId.put(id.jobId(), attempt);
               attemptsByJobId.remove(id.jobId());
-              attempt.retireTasks(successor);
+              attempt.retireTasks(successor, command.keepsSession());
             });
   }
 
@@ -269,14 +270,8 @@ public final class Worker implements AutoCloseable {
         command.placement().listTasks(command.workerIndex()),
         command.jobName(),
         command.attempt().epoch());
-    WarmStores warmStores = warmStoresByJobId.remove(command.attempt().jobId());
     WorkerAttempt attempt =
-        new WorkerAttempt(
-            context,
-            command,
-            warmStores == null
-                ? CompletableFuture.completedFuture(Map.of())
-                : warmStores.handOverStores(command));
+        new WorkerAttempt(context, command, warmStoresByJobId.remove(command.attempt().jobId()));
     attemptsByJobId.put(command.attempt().jobId(), attempt);
     divideStagedOutputLimit();
     cacheIndex.recordDeployment(command);
@@ -366,7 +361,7 @@ public final class Worker implements AutoCloseable {
         case Command.ReadCommand read -> reads.handleCommand(read);
 
         case Command.WarmUp warmUp -> getWarmStores(warmUp.attempt()).warmUp(warmUp);
-        case Command.Retire retire -> retireAttempt(retire.attempt());
+        case Command.Retire retire -> retireAttempt(retire);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
         case Command.AttemptCommand attemptCommand ->

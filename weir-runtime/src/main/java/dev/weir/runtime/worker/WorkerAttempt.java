@@ -27,6 +27,7 @@ import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.runtime.publish.OutputCopy;
 import dev.weir.runtime.publish.OutputSender;
+import dev.weir.runtime.publish.SessionSlot;
 import dev.weir.runtime.publish.SinkPublishers;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.restore.DefinitionCheck;
@@ -104,6 +105,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private final Map<StoreKey, KeyedStore> openStores =
       Collections.synchronizedMap(new LinkedHashMap<>());
   private final CompletableFuture<Map<StoreKey, WarmStore>> warmStores;
+  private final @Nullable SessionSlot previousSlot;
   private volatile @Nullable Parts parts;
   private Phase phase = Phase.RESTORING;
   private @Nullable CheckpointUploader uploader;
@@ -118,12 +120,14 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
 
-  /** The attempt owns the stores of {@code warmStores}. */
-  WorkerAttempt(
-      WorkerContext context,
-      Command.Deploy deployment,
-      CompletableFuture<Map<StoreKey, WarmStore>> warmStores) {
-    this.warmStores = warmStores;
+  /** The attempt takes all that it can use from {@code warm}, and releases the rest. */
+  WorkerAttempt(WorkerContext context, Command.Deploy deployment, @Nullable WarmStores warm) {
+    warmStores =
+        warm == null
+            ? CompletableFuture.completedFuture(Map.of())
+            : warm.handOverStores(deployment);
+    previousSlot = warm == null ? null : warm.takeSessionSlot();
+    if (previousSlot != null && deployment.workerIndex() > 0) previousSlot.close();
     this.context = context;
     this.deployment = deployment;
     restoreMeter = new RestoreMeter(context.platform().scheduler());
@@ -338,7 +342,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       case Command.EndTableLoad end ->
           getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
       case Command.Start start -> startTasks(start.backlogFraction());
-      case Command.OpenSink _ -> getParts().publisher().preparePublication();
+      case Command.OpenSink _ -> getParts().publisher().preparePublication(previousSlot);
       case Command.CheckOutput check -> checkOutput(check);
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check);
@@ -483,9 +487,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   /** Stops the tasks, whose rows go to {@code successor}. The publisher continues. */
-  void retireTasks(WarmStores successor) {
+  void retireTasks(WarmStores successor, boolean keepsSession) {
     if (phase == Phase.ENDED) return;
     successor.recordRetirement(phase == Phase.RUNNING ? openStores : Map.of());
+    if (phase == Phase.RUNNING && keepsSession)
+      successor.setSessionSlot(getParts().publisher().detachSlot());
     phase = Phase.RETIRED;
     cancelTasks();
     platform.observer().observeStep(ProtocolStep.TASKS_RETIRED);
@@ -507,6 +513,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     loop.close();
     retrier.cancelCalls();
     lease.close();
+    if (previousSlot != null) previousSlot.close();
     Parts current = parts;
     if (current == null) return;
     current.publisher().close();
@@ -588,6 +595,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void sendReport(Report report) {
     context.reporter().accept(report);
+    if (report instanceof Report.Published && previousSlot != null) previousSlot.close();
     if (report instanceof Report.Acknowledged stored) rehearseRestoreIfDue(stored);
     if (report instanceof Report.Failed || report instanceof Report.LinkFailed) {
       LOG.debug("Epoch {} of job {} ended: {}", getId().epoch(), deployment.jobName(), report);

@@ -37,6 +37,25 @@ final class WarmSwitchTest {
   }
 
   @Test
+  void keepsSinkSessionWhilePrimaryStays() {
+    runSeeds(
+        run -> {
+          List<ProtocolStep> steps = new ArrayList<>();
+          run.cluster.addObserver(steps::add);
+          String primary = run.job.getProtocolChecker().getPrimaryName();
+
+          rescaleJob(run, PARALLELISM + 2);
+          drainWorker(
+              run,
+              run.workers.stream().filter(name -> !name.equals(primary)).findFirst().orElseThrow());
+          assertThat(steps).doesNotContain(ProtocolStep.SESSION_OPENING);
+
+          drainWorker(run, primary);
+          assertThat(steps).containsOnlyOnce(ProtocolStep.SESSION_OPENING);
+        });
+  }
+
+  @Test
   void loadsMovedTasksWhileTheirOwnerRuns() {
     runSeeds(
         run -> {

@@ -321,11 +321,11 @@ public final class AttemptController {
   }
 
   /** Stops the tasks for a planned switch. Until {@link #close}, the attempt only publishes. */
-  public void retireTasks(Collection<WorkerSession> nextWorkers) {
+  public void retireTasks(Collection<WorkerSession> nextWorkers, boolean keepsSession) {
     isRetired = true;
     WorkerSession.broadcastCommand(
         Stream.concat(workers.stream(), nextWorkers.stream()).distinct().toList(),
-        new Command.Retire(id));
+        new Command.Retire(id, keepsSession));
   }
 
   /** Starts the steps that are due. A publication and an input check need no restored task. */

@@ -368,7 +368,9 @@ public final class JobController implements AttemptListener {
    */
   CompletableFuture<Void> runPreparation(
       Preparation next, BiFunction<JobRecord, CheckpointRef, JobRecord> acceptance) {
-    getAttempt().ifPresent(attempt -> attempt.retireTasks(switchPlanner.getTargets()));
+    getAttempt()
+        .ifPresent(
+            attempt -> attempt.retireTasks(switchPlanner.getTargets(), /* keepsSession= */ false));
     endAttempt(false);
     Phase preparing = new Preparing(next);
     phase = preparing;
@@ -523,7 +525,7 @@ public final class JobController implements AttemptListener {
 
   /** Starts the next attempt while {@code attempt} publishes up to the saved {@code checkpoint}. */
   private void switchAttempt(AttemptController attempt, long checkpoint, String reason) {
-    attempt.retireTasks(switchPlanner.getTargets());
+    attempt.retireTasks(switchPlanner.getTargets(), /* keepsSession= */ true);
     retired.setAttempt(attempt, checkpoint);
     switchPlanner.recordAttemptEnd();
     scheduleRestart(reason, true, Duration.ZERO);
@@ -658,7 +660,8 @@ public final class JobController implements AttemptListener {
                 getAttempt()
                     .ifPresent(
                         attempt -> {
-                          attempt.retireTasks(switchPlanner.getTargets());
+                          attempt.retireTasks(
+                              switchPlanner.getTargets(), /* keepsSession= */ false);
                           restartJob(reason, true, Duration.ZERO);
                         }));
   }
