@@ -65,7 +65,7 @@ public record IcebergLocation(
       throw createSyntaxException(
           "catalog must be https://HOST[/PATH], http://HOST[/PATH] or postgresql://USER@HOST/DATABASE, with no password");
     }
-    String shardCount = options.getOrDefault("shards", "16");
+    String shardCount = options.getOrDefault("shards", "4");
     if (!shardCount.matches("[1-9]\\d{0,2}"))
       throw createSyntaxException("shards must be between 1 and 999");
     String configFile = options.get("config");

@@ -21,6 +21,7 @@ final class RowPartitioner {
 
   private final PartitionSpec spec;
   private final List<Field> fields = new ArrayList<>();
+  private final @Nullable Object[] lastSources;
   private List<@Nullable Object> lastPartition;
 
   @SuppressWarnings("unchecked")
@@ -35,6 +36,7 @@ final class RowPartitioner {
       Transform<Object, Object> transform = (Transform<Object, Object>) field.transform();
       fields.add(new Field(source, transform.bind(spec.schema().findType(field.sourceId()))));
     }
+    lastSources = new Object[fields.size()];
     lastPartition = Arrays.asList(new Object[fields.size()]);
   }
 
@@ -43,6 +45,8 @@ final class RowPartitioner {
     for (int index = 0; index < fields.size(); index++) {
       Field field = fields.get(index);
       Object source = field.source() == null ? null : field.source().readValue(row);
+      if (Objects.equals(source, lastSources[index])) continue;
+      lastSources[index] = source;
       Object value = source == null ? null : field.transform().apply(source);
       if (Objects.equals(value, lastPartition.get(index))) continue;
       lastPartition = new ArrayList<>(lastPartition);

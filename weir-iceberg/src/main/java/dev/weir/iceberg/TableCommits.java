@@ -13,6 +13,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -72,11 +73,7 @@ final class TableCommits {
   }
 
   private static void stageChange(BaseTransaction transaction, Change change) {
-    RowDelta snapshot = transaction.newRowDelta();
-    for (ContentFile<?> file : change.files()) {
-      if (file instanceof DataFile rows) snapshot.addRows(rows);
-      else snapshot.addDeletes((DeleteFile) file);
-    }
+    SnapshotUpdate<?> snapshot = addFiles(transaction, change.files());
     String checkpoint = change.checkpoint() == null ? null : change.checkpoint().toString();
     if (checkpoint != null) snapshot.set(CHECKPOINT_PROPERTY, checkpoint);
     snapshot.commit();
@@ -84,6 +81,18 @@ final class TableCommits {
     if (checkpoint != null) properties.set(CHECKPOINT_PROPERTY, checkpoint);
     change.properties().forEach(properties::set);
     properties.commit();
+  }
+
+  /** Incremental readers stop at an overwrite, which an empty row delta would be. */
+  private static SnapshotUpdate<?> addFiles(
+      BaseTransaction transaction, List<ContentFile<?>> files) {
+    if (files.isEmpty()) return transaction.newAppend();
+    RowDelta delta = transaction.newRowDelta();
+    for (ContentFile<?> file : files) {
+      if (file instanceof DataFile rows) delta.addRows(rows);
+      else delta.addDeletes((DeleteFile) file);
+    }
+    return delta;
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +70,10 @@ abstract class CommitContract {
       session.beginTransaction(createCommit(7), Map.of()).commitTransaction();
     }
     assertThat(output.sink.readLastCommit()).contains(createCommit(7));
+    for (String name : List.of("events", CommitTable.NAME))
+      assertThat(output.loadTable(name).snapshots())
+          .extracting(Snapshot::operation)
+          .containsOnly("append");
   }
 
   @ParameterizedTest

@@ -29,7 +29,7 @@ class IcebergLocationTest {
                 "file:///jobs/lake",
                 Map.of("s", "t", "x", "y"),
                 Duration.ofMinutes(1),
-                16,
+                4,
                 null));
   }
 

@@ -10,8 +10,11 @@ import static dev.weir.systemtests.meter.MeterCommands.startWeirWithEnvironment;
 import static dev.weir.systemtests.meter.MeterCommands.verifyOutput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.iceberg.IcebergCatalog;
+import dev.weir.iceberg.IcebergLocation;
 import dev.weir.servers.KafkaCluster;
 import dev.weir.servers.PostgresServer;
 import dev.weir.systemtests.meter.MeterCommands.Result;
@@ -36,6 +39,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -238,6 +244,41 @@ class MeterEndToEndTest {
       try (WeirProcess verifier = startWeirWithEnvironment(environment, "verify", flags)) {
         verifier.waitForExit().assertSuccess();
       }
+    }
+  }
+
+  @Test
+  void filesToParquetDirectory() throws Exception {
+    runAndVerifyJob(
+        List.of(
+            "--input",
+            sharedDirectory.resolve("csv"),
+            "--output",
+            "parquet://" + directory.resolve("output")));
+  }
+
+  @Test
+  void filesToIceberg() throws Exception {
+    try (PostgresServer postgres = PostgresServer.start()) {
+      Path config =
+          Files.writeString(
+              directory.resolve("catalog.properties"), "jdbc.password=" + postgres.getPassword());
+      String output =
+          "iceberg://meters?catalog=postgresql://%s@127.0.0.1:%d/postgres&warehouse=%s&config=%s&partition=usage.window_start&commit_interval=200ms"
+              .formatted(
+                  postgres.getUser(), postgres.getPort(), directory.resolve("warehouse"), config);
+      List<Object> flags = List.of("--input", sharedDirectory.resolve("csv"), "--output", output);
+      runAndVerifyJob(flags);
+
+      // The verifier must notice the rows that a stale committer would add again.
+      try (IcebergCatalog catalog =
+          new IcebergCatalog(IcebergLocation.parseLocation(output, Path::of))) {
+        Table usage = catalog.findTable("usage").orElseThrow();
+        try (CloseableIterable<FileScanTask> tasks = usage.newScan().planFiles()) {
+          usage.newAppend().appendFile(tasks.iterator().next().file()).commit();
+        }
+      }
+      assertThatThrownBy(() -> verifyOutput(flags, LIMIT)).hasMessageContaining("usage");
     }
   }
 

@@ -32,10 +32,16 @@ public final class ParquetRowWriter {
   /** A row group stays on the heap until it is complete. */
   private static final int ROW_GROUP_BYTES = 16 << 20;
 
+  /** A column of mostly distinct values gives up its dictionary at this size. */
+  private static final int DICTIONARY_BYTES = 64 << 10;
+
   private static final int MAX_ROWS_BETWEEN_SIZE_CHECKS = 1024;
   private static final int ZSTD_LEVEL = 1;
   private static final ParquetProperties PROPERTIES =
-      ParquetProperties.builder().withSizeStatisticsEnabled(false).build();
+      ParquetProperties.builder()
+          .withDictionaryPageSize(DICTIONARY_BYTES)
+          .withSizeStatisticsEnabled(false)
+          .build();
 
   private final MessageType schema;
   private final BiConsumer<ColumnValues, ColumnWriter>[] appenders;

@@ -1,0 +1,5 @@
+/** The benchmark of the Iceberg sink. */
+@NullMarked
+package dev.weir.benchmarks.iceberg;
+
+import org.jspecify.annotations.NullMarked;
