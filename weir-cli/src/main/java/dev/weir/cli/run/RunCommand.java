@@ -96,6 +96,8 @@ public final class RunCommand implements Callable<Integer> {
       List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
+      // The worker also verifies the savepoint of a halted job.
+      engine.startWorker(resources);
       for (JobStatus job : jobs) {
         if (isUpgrade && job.state() == JobState.HALTED)
           TerminationHook.stopHaltedJob(engine.getControl(), job, terminationSavepoint);
@@ -111,7 +113,6 @@ public final class RunCommand implements Callable<Integer> {
       if (jar.isPresent()) {
         jar.get().storeJar(engine.getObjects());
       }
-      engine.startWorker(resources);
       JobSettings settings = options.overrideSettings(defaults);
       try {
         runJob(
