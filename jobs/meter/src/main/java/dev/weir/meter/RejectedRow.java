@@ -18,10 +18,12 @@ public record RejectedRow(int partition, long offset, String reason, String deta
 
     private final String label;
     private final String cause;
+    private final String eventName;
 
     Reason(String label, String cause) {
       this.label = label;
       this.cause = cause;
+      eventName = "rejected_" + label;
     }
   }
 
@@ -36,6 +38,7 @@ public record RejectedRow(int partition, long offset, String reason, String deta
 
   /** Like {@link #rejectReading}, for a reading whose fields are given as text. */
   public static void rejectFields(String fields, Reason reason, RecordContext<?> context) {
+    context.countEvent(reason.eventName);
     String detail = reason.cause + ": " + fields;
     context.emitRecord(
         TAG, new RejectedRow(context.getPartition(), context.getOffset(), reason.label, detail));

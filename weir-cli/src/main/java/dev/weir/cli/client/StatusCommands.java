@@ -79,6 +79,12 @@ public final class StatusCommands {
       lines.add(
           "Checkpoint %d is saved and %d is published; lag %s."
               .formatted(job.latestCheckpoint(), job.publishedCheckpoint(), formatLag(job)));
+      JobStatus.CapacityStatus capacity = job.capacity();
+      if (capacity != null)
+        lines.add(
+            "Headroom %s; workers needed: %d."
+                .formatted(
+                    formatPercent(capacity.headroomFraction()), capacity.requiredWorkerCount()));
       if (!job.recoveries().isEmpty()) {
         RecoveryStatus recovery = job.recoveries().getLast();
         lines.add(
@@ -107,7 +113,10 @@ public final class StatusCommands {
             stage.name(),
             formatCount(stage.recordsPerSecond()),
             formatPercent(stage.busyFraction()),
-            stage.busiestTask(),
+            stage.busiestTask()
+                + (stage.hotKey().isEmpty()
+                    ? ""
+                    : " (key %s)".formatted(formatLine(stage.hotKey()))),
             formatPercent(stage.backPressuredFraction()),
             describeWatermark(job, stage));
       }

@@ -27,6 +27,8 @@ public final class Formats {
   /** Formats a duration; a negative one stands for "not yet". */
   public static String formatMillis(long millis) {
     if (millis < 0) return "-";
+    if (millis >= 7_200_000) return String.format(Locale.ROOT, "%.1f h", millis / 3_600_000.0);
+    if (millis >= 600_000) return String.format(Locale.ROOT, "%.1f min", millis / 60_000.0);
     return millis < 1000 ? millis + " ms" : String.format(Locale.ROOT, "%.1f s", millis / 1000.0);
   }
 

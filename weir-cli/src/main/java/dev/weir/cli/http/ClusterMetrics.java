@@ -127,6 +127,19 @@ final class ClusterMetrics {
     }
     job.sinks()
         .forEach(sink -> addSink(sink, job.state().isActive(), tags.and("sink", sink.name())));
+    JobStatus.CapacityStatus capacity = job.capacity();
+    if (capacity != null) {
+      addGauge(
+          "job_headroom_ratio",
+          tags,
+          capacity.headroomFraction(),
+          "The unused share of the busiest worker or task");
+      addGauge(
+          "job_required_workers",
+          tags,
+          capacity.requiredWorkerCount(),
+          "The number of workers that the job would load by half");
+    }
     job.stages().forEach(stage -> addStage(stage, tags.and("stage", stage.name())));
     job.watermarks().forEach(watermark -> addWatermark(watermark, tags));
     if (!job.checkpoints().isEmpty()) addCheckpoint(job.checkpoints().getLast(), tags);

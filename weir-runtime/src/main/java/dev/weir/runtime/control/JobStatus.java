@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job. Histories are oldest first. Recoveries and halts include those of earlier leaders.
@@ -19,6 +20,8 @@ import java.util.TreeMap;
  * @param consumedOffsetCount the sum of all partitions' offsets at the latest saved checkpoint
  * @param savedRowCounts the rows of each output stream in the checkpoints that this leader has
  *     saved
+ * @param stops the stops and cancellations
+ * @param capacity null until the tasks have run for some seconds
  * @param garbageCollectionFailure why the latest garbage collection failed, or empty
  */
 public record JobStatus(
@@ -43,6 +46,8 @@ public record JobStatus(
     List<LagStatus> lags,
     List<RecoveryStatus> recoveries,
     List<HaltStatus> halts,
+    List<HaltStatus> stops,
+    @Nullable CapacityStatus capacity,
     String garbageCollectionFailure) {
   public JobStatus {
     sinks = Objects.requireNonNullElse(sinks, List.of());
@@ -75,6 +80,8 @@ public record JobStatus(
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
+        null,
         "");
   }
 
@@ -104,6 +111,8 @@ public record JobStatus(
    * @param inputStages the names of the stages that send to this one; empty for a source
    * @param recordCount the records that the stage has received in this epoch
    * @param busyFraction the share of time in which the busiest task ran
+   * @param hotKey a key that has over half of the busiest task's recent records, or empty
+   * @param busyThreadCount the sum of all tasks' shares of time in which they ran
    * @param backPressuredFraction the highest share of time in which a task waited for credit
    * @param eventCounts the events that the source and the functions have counted in this epoch
    */
@@ -114,6 +123,8 @@ public record JobStatus(
       double recordsPerSecond,
       double busyFraction,
       int busiestTask,
+      String hotKey,
+      double busyThreadCount,
       double backPressuredFraction,
       Map<String, Long> eventCounts) {
     /** Returns the status of the tasks of both. */
@@ -127,6 +138,8 @@ public record JobStatus(
           recordsPerSecond + other.recordsPerSecond,
           Math.max(busyFraction, other.busyFraction),
           other.busyFraction > busyFraction ? other.busiestTask : busiestTask,
+          other.busyFraction > busyFraction ? other.hotKey : hotKey,
+          busyThreadCount + other.busyThreadCount,
           Math.max(backPressuredFraction, other.backPressuredFraction),
           mergedCounts);
     }
@@ -203,7 +216,15 @@ public record JobStatus(
   public record RecoveryStatus(
       long epochMillis, String cause, boolean isPlanned, long durationMillis) {}
 
-  /** One halt of the job. */
+  /**
+   * The processor load of about the last minute.
+   *
+   * @param headroomFraction the unused share of the busiest worker or task
+   * @param requiredWorkerCount the number of such workers that this job would load by half
+   */
+  public record CapacityStatus(double headroomFraction, int requiredWorkerCount) {}
+
+  /** One halt, stop or cancellation of the job. */
   public record HaltStatus(long epochMillis, String cause) {}
 
   /** The lag at one time. It rises with time until the next publication. */

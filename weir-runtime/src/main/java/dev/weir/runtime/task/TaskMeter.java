@@ -2,12 +2,14 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.runtime.exchange.Channel;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The counters of one task. The task writes them, and the worker samples them for the status. */
@@ -25,6 +27,7 @@ public final class TaskMeter {
 
   private final Map<String, AtomicLong> eventCounts = new ConcurrentHashMap<>();
   private final AtomicLong callCount = new AtomicLong();
+  private volatile @Nullable HotKeySampler keySampler;
   private long recordCount;
   private long busyNanos;
   private long blockedNanos;
@@ -34,6 +37,18 @@ public final class TaskMeter {
   private boolean isBlocked;
   private boolean isGated;
   private @Nullable Channel lastBlockedChannel;
+
+  HotKeySampler createKeySampler(Function<ByteBuffer, String> keyFormatter) {
+    HotKeySampler sampler = new HotKeySampler(keyFormatter);
+    keySampler = sampler;
+    return sampler;
+  }
+
+  /** Returns a key that has over half of the task's recent records, or an empty string. */
+  public String getHotKey() {
+    HotKeySampler sampler = keySampler;
+    return sampler == null ? "" : sampler.getHotKey();
+  }
 
   /** Only the task calls this, so the increment needs no atomic instruction. */
   void countEvent(String name) {

@@ -88,7 +88,16 @@ final class TaskTable {
           plan.getUpstreamStages().get(stage).stream().map(plan::getStageName).toList();
       JobStatus.StageStatus merged =
           new JobStatus.StageStatus(
-              plan.getStageName(stage), inputStages, 0, 0, 0, localTasks.getFirst(), 0, Map.of());
+              plan.getStageName(stage),
+              inputStages,
+              0,
+              0,
+              0,
+              localTasks.getFirst(),
+              "",
+              0,
+              0,
+              Map.of());
       for (int taskIndex : localTasks) {
         TaskMeter meter = getTask(stage, taskIndex).getMeter();
         TaskMeter.Sample sample = meter.takeSample(nowNanos);
@@ -98,6 +107,8 @@ final class TaskTable {
         double elapsedNanos = Math.max(1, nowNanos - previous.nanos());
         double blockedFraction =
             Math.clamp((sample.blockedNanos() - previous.blockedNanos()) / elapsedNanos, 0, 1);
+        double busyFraction =
+            Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1);
         Channel channel = sample.lastBlockedChannel();
         if (channel != null && blockedFraction > Math.max(0.5, merged.backPressuredFraction()))
           blockedChannel = describeChannel(channel);
@@ -110,8 +121,10 @@ final class TaskTable {
                     rateWindows
                         .computeIfAbsent(stage * parallelism + taskIndex, _ -> new RateWindow())
                         .measureRate(nowNanos, sample.recordCount()),
-                    Math.clamp((sample.busyNanos() - previous.busyNanos()) / elapsedNanos, 0, 1),
+                    busyFraction,
                     taskIndex,
+                    meter.getHotKey(),
+                    busyFraction,
                     blockedFraction,
                     meter.getEventCounts()));
       }

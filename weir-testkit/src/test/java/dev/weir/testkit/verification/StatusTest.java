@@ -292,6 +292,55 @@ final class StatusTest {
         });
   }
 
+  @Test
+  void keepsStopsInHistoryAndNamesNextStep() {
+    runJob(
+        () -> {
+          run.sendRequest(control -> control.stopJob(CopyingCluster.JOB_NAME));
+          assertThat(run.getStatus().message()).contains("savepoint", "submit it again");
+          run.submitJob(2);
+          run.sendRequest(control -> control.cancelJob(CopyingCluster.JOB_NAME));
+          run.sleepFor(Duration.ofSeconds(5));
+          run.cluster.restartNode(run.getLeaderName(), DOWNTIME);
+          run.sleepFor(Duration.ofSeconds(20));
+
+          assertThat(run.getStatus().stops())
+              .extracting(stop -> stop.cause().split(" ", 2)[0])
+              .containsExactly("Stopped", "Cancelled");
+          assertThat(run.getStatus().halts()).isEmpty();
+        });
+  }
+
+  @Test
+  void reportsSilentInput() {
+    run.runScript(
+        () -> {
+          run.addNumbers(10, Duration.ofMillis(1));
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(70));
+
+          assertThat(run.getStatus().message()).startsWith("No input has arrived since");
+          assertThat(run.getStatus().isDegraded()).isFalse();
+        });
+  }
+
+  @Test
+  void countsManyLostWorkersInOneSentence() {
+    CopyingCluster large = new CopyingCluster(8);
+    large.runScript(
+        () -> {
+          large.addNumbers(10, Duration.ofMillis(1));
+          large.submitJob(8);
+          large.sleepFor(Duration.ofSeconds(30));
+          for (int index = 0; index < 5; index++)
+            large.cluster.restartNode("worker" + index, Duration.ofHours(1));
+          large.sleepFor(Duration.ofSeconds(30));
+
+          assertThat(large.getStatus().recoveries().getLast().cause())
+              .isEqualTo("5 workers were lost, among them worker0, worker1, worker2");
+        });
+  }
+
   private void assertPlannedHistory() {
     assertThat(getClusterStatus().lostProcesses()).isEmpty();
     assertThat(run.getStatus().recoveries()).isNotEmpty().allMatch(RecoveryStatus::isPlanned);

@@ -2,9 +2,8 @@
 import {createPlaceholder, createSvgElement as createSvg, formatClock, formatCount, formatMillis} from './elements.js';
 
 const CHART_HEIGHT = 190;
-const MARGIN = {top: 8, right: 8, bottom: 22, left: 52};
+const MARGIN = {top: 8, right: 8, bottom: 22, left: 64};
 const STAGE = {width: 250, height: 104, columnGap: 84, rowGap: 18, padding: 14, maxNameLength: 26};
-const MIN_HORIZONTAL_WIDTH = 560;
 const SATURATED_FRACTION = 0.8;
 const BACK_PRESSURED_FRACTION = 0.3;
 const MAX_BAR_COUNT = 40;
@@ -13,10 +12,14 @@ const MIN_OVERDUE_MILLIS = 2000;
 /** The consecutive phases of a checkpoint, named as in the status and the metrics. */
 export const PHASE_NAMES = ['start_delay', 'alignment', 'pause', 'upload', 'save', 'publish'];
 
-/** Records flow from left to right, or from top to bottom if availableWidth is small. */
+/** Records flow from left to right, or from top to bottom if that does not fit into availableWidth. */
 export function drawGraph(stages, availableWidth) {
-  const isVertical = availableWidth < MIN_HORIZONTAL_WIDTH;
   if (stages.length === 0) return createPlaceholder('No task is running.');
+  const horizontal = drawStages(stages, false);
+  return Number(horizontal.getAttribute('width')) <= availableWidth ? horizontal : drawStages(stages, true);
+}
+
+function drawStages(stages, isVertical) {
   // Stages arrive in topological order. Each is drawn one column after its last input.
   const positions = new Map();
   const rowCounts = [];
@@ -63,7 +66,7 @@ function drawStage({stage, x, y}) {
   const name = stage.name.length > maxLength ? `${stage.name.slice(0, maxLength - 1)}…` : stage.name;
   const className = stage.busy_fraction >= SATURATED_FRACTION ? 'stage saturated' : 'stage';
   return createSvg('g', {class: className, 'data-stage': stage.name, transform: `translate(${x} ${y})`},
-    createSvg('title', {}, stage.name),
+    createSvg('title', {}, stage.hot_key ? `${stage.name}; most records of task ${stage.busiest_task} have the key ${stage.hot_key}` : stage.name),
     createSvg('rect', {class: 'box', width: STAGE.width, height: STAGE.height, rx: 9}),
     createSvg('text', {class: 'name', x: STAGE.padding, y: 25}, name),
     createSvg('text', {class: 'rate', x: STAGE.width - STAGE.padding, y: 25, 'text-anchor': 'end'}, rate),
@@ -160,7 +163,8 @@ export function drawPhases(job, nowMillis, width) {
   const intervalMillis = job.settings.checkpoint_interval_millis;
   const overdueMillis = nowMillis - checkpoints.at(-1).trigger_epoch_millis - intervalMillis;
   if (overdueMillis > Math.max(intervalMillis, MIN_OVERDUE_MILLIS)) {
-    bars.push([{start: 0, end: overdueMillis, className: 'waiting', title: `Next checkpoint, save: waiting for ${formatMillis(overdueMillis)}`}]);
+    const phase = job.latest_checkpoint > job.published_checkpoint ? 'the previous publish' : 'save';
+    bars.push([{start: 0, end: overdueMillis, className: 'waiting', title: `Next checkpoint, ${phase}: waiting for ${formatMillis(overdueMillis)}`}]);
   }
   const {chart, scaleY} = createChart(width, Math.max(...bars.map(segments => segments.at(-1).end)), 'Checkpoint phases');
   const slotWidth = (width - MARGIN.left - MARGIN.right) / Math.max(bars.length, 12);

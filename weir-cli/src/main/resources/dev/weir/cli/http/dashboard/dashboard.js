@@ -52,6 +52,10 @@ function createCoordinatorLinks(urls) {
     .flatMap(url => [' ', createElement('a', {href: `${url}/#${fragment}`}, `Open ${url}`)]);
 }
 
+function listCoordinatorUrls() {
+  return status?.coordinators.map(coordinator => coordinator.http_address) ?? [];
+}
+
 function isStatusStale() {
   return status !== undefined && (failure !== undefined || Date.now() - receivedMillis > MAX_STATUS_AGE_MILLIS);
 }
@@ -82,7 +86,7 @@ async function refreshStatus() {
       failure = {message: `${(await response.json()).error}.`, urls: [leadership.leader_url ?? '']};
     }
   } catch {
-    failure = {message: 'This coordinator does not answer.', urls: status?.coordinators.map(coordinator => coordinator.http_address) ?? []};
+    failure = {message: 'This coordinator does not answer.', urls: listCoordinatorUrls()};
   }
   renderPage();
 }
@@ -95,7 +99,7 @@ function renderPage() {
     ...isStale ? [`The figures are ${Math.round((Date.now() - receivedMillis) / 1000)} s old, from ${formatDateTime(receivedMillis)}.`] : [],
   ];
   setContent('notice-text', sentences.join(' '));
-  setContent('notice-links', ...createCoordinatorLinks(failure?.urls ?? []));
+  setContent('notice-links', ...createCoordinatorLinks(failure?.urls ?? (status?.unconfirmed ? listCoordinatorUrls() : [])));
   getElement('notice').hidden = sentences.length === 0;
   document.body.classList.toggle('stale', isStale);
   getElement('cluster').hidden = getElement('jobs').hidden = getElement('summary').hidden = status === undefined;
@@ -142,6 +146,7 @@ function renderHistory(job) {
     ...status.lost_processes.map(process => ({...process, kind: 'lost', cause: `The ${process.role} ${process.name} (pid ${process.pid}) was lost`})),
     ...job?.recoveries.map(recovery => ({...recovery, kind: recovery.planned ? 'planned' : 'recovery'})) ?? [],
     ...job?.halts.map(halt => ({...halt, kind: 'halted'})) ?? [],
+    ...job?.stops.map(stop => ({...stop, kind: 'stopped'})) ?? [],
   ].sort((first, second) => first.epoch_millis - second.epoch_millis).reverse();
   setContent('history', createTable(['Time', 'Kind', 'Duration', 'Cause'], events.map(event =>
     [formatDateTime(event.epoch_millis), createBadge(event.kind), 'duration_millis' in event ? formatMillis(event.duration_millis) : '', event.cause])));
@@ -162,6 +167,7 @@ function renderJob(job) {
     'Output lag': formatMillis(isActive ? job.lag_millis : -1),
     'Checkpoint saved / published': `${job.latest_checkpoint} / ${job.published_checkpoint}`,
     'State size': latestCheckpoint ? formatBytes(latestCheckpoint.state_byte_count) : '–',
+    'Headroom': job.capacity ? `${Math.round(100 * job.capacity.headroom_fraction)}%` : '–',
     'Parallelism': job.settings.parallelism,
     'Watermark (UTC)': formatWatermark(job.watermark),
   };
@@ -200,7 +206,8 @@ getElement('jobs').addEventListener('click', event => {
 });
 getElement('sign-in').addEventListener('submit', event => {
   event.preventDefault();
-  sessionStorage.setItem('token', getElement('token').value.trim());
+  const text = getElement('token').value.trim();
+  sessionStorage.setItem('token', new URLSearchParams(text.split('#')[1]).get('token') ?? text);
   refreshStatus();
 });
 addEventListener('hashchange', takeTokenFromFragment);

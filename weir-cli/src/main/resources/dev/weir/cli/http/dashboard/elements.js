@@ -35,6 +35,8 @@ export function formatCount(count) {
 /** A negative duration stands for one that has not ended. */
 export function formatMillis(millis) {
   if (millis < 0) return '–';
+  if (millis >= 7_200_000) return `${Number((millis / 3_600_000).toFixed(1))} h`;
+  if (millis >= 600_000) return `${Number((millis / 60_000).toFixed(1))} min`;
   return millis < 1000 ? `${Math.round(millis)} ms` : `${Number((millis / 1000).toFixed(1))} s`;
 }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,12 +33,18 @@ public final class JobHistory {
   private static final int MAX_STORED_COUNT = 50;
 
   private static final int MAX_CAUSE_LENGTH = 2000;
+  private static final int MAX_LISTED_LOSS_COUNT = 3;
 
   /** What the next leader shows. {@code checkpoints} holds at most the latest one. */
   public record State(
       List<CheckpointStatus> checkpoints,
       List<RecoveryStatus> recoveries,
-      List<HaltStatus> halts) {}
+      List<HaltStatus> halts,
+      List<HaltStatus> stops) {
+    public State {
+      stops = Objects.requireNonNullElse(stops, List.of()); // Absent before version 3.
+    }
+  }
 
   private final String jobName;
   private final LeaderContext leader;
@@ -46,6 +53,7 @@ public final class JobHistory {
   private final Map<Long, Long> saveNanosByCheckpoint = new HashMap<>();
   private final Map<String, Long> savedRowCounts = new HashMap<>();
   private final List<HaltStatus> halts = new ArrayList<>();
+  private final List<HaltStatus> stops = new ArrayList<>();
 
   /** The causes of the open recovery that are lost workers, by worker name. */
   private final Map<String, String> lossCauses = new TreeMap<>();
@@ -71,6 +79,10 @@ public final class JobHistory {
     return List.copyOf(halts);
   }
 
+  public List<HaltStatus> listStops() {
+    return List.copyOf(stops);
+  }
+
   /** Returns whether a recovery or the job's end has changed the history since the last call. */
   public boolean takeChange() {
     boolean wasChanged = isChanged;
@@ -82,7 +94,8 @@ public final class JobHistory {
     return new State(
         copyLast(checkpoints, 1),
         copyLast(recoveries, MAX_STORED_COUNT),
-        copyLast(halts, MAX_STORED_COUNT));
+        copyLast(halts, MAX_STORED_COUNT),
+        copyLast(stops, MAX_STORED_COUNT));
   }
 
   /** Puts an earlier leader's entries before this one's. A recovery that it left open ends now. */
@@ -98,6 +111,7 @@ public final class JobHistory {
                         : closeRecovery(recovery, Math.max(0, nowMillis - recovery.epochMillis())))
             .toList());
     halts.addAll(0, stored.halts());
+    stops.addAll(0, stored.stops());
     if (checkpoints.isEmpty() && saved != null)
       stored.checkpoints().stream()
           .filter(
@@ -172,8 +186,7 @@ public final class JobHistory {
           new RecoveryStatus(leader.platform().scheduler().getEpochMillis(), cause, isPlanned, -1));
     }
     replaceCause(
-        Stream.concat(lossCauses.values().stream(), Stream.of(cause)),
-        isPlanned && lossCauses.isEmpty());
+        Stream.concat(describeLosses(), Stream.of(cause)), isPlanned && lossCauses.isEmpty());
   }
 
   /**
@@ -202,7 +215,19 @@ public final class JobHistory {
   public void recordWorkerLoss(String workerName, String cause) {
     if (findOpenRecovery().isEmpty()) return;
     lossCauses.put(workerName, cause);
-    replaceCause(lossCauses.values().stream(), false);
+    replaceCause(describeLosses(), false);
+  }
+
+  private Stream<String> describeLosses() {
+    return lossCauses.size() <= MAX_LISTED_LOSS_COUNT
+        ? lossCauses.values().stream()
+        : Stream.of(
+            "%d workers were lost, among them %s"
+                .formatted(
+                    lossCauses.size(),
+                    lossCauses.keySet().stream()
+                        .limit(MAX_LISTED_LOSS_COUNT)
+                        .collect(Collectors.joining(", "))));
   }
 
   private void replaceCause(Stream<String> causes, boolean isPlanned) {
@@ -234,9 +259,10 @@ public final class JobHistory {
 
   public void recordEnd(Goal goal) {
     closeOpenRecovery();
-    if (goal.state() == JobState.HALTED)
-      appendEntry(
-          halts, new HaltStatus(leader.platform().scheduler().getEpochMillis(), goal.message()));
+    if (goal.state() == JobState.FINISHED) return;
+    appendEntry(
+        goal.state() == JobState.HALTED ? halts : stops,
+        new HaltStatus(leader.platform().scheduler().getEpochMillis(), goal.message()));
   }
 
   private void closeOpenRecovery() {

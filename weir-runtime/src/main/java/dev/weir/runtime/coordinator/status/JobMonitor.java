@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobMonitor {
   static final DocumentFormat<Document> FORMAT =
-      new DocumentFormat<>("job-history", 2, Document.class);
+      new DocumentFormat<>("job-history", 3, Document.class);
   private static final String PARENT_KEY = "job-history";
 
   /** The period of stores while there is a backlog, and of reads of a missing manifest. */
@@ -53,6 +53,9 @@ public final class JobMonitor {
   private final List<LagStatus> lags = new ArrayList<>();
   private SteadyMessage bottleneck = new SteadyMessage();
   private SteadyMessage checkpointLimit = new SteadyMessage();
+  private InputMonitor input = new InputMonitor();
+  private CapacityEstimate capacity = new CapacityEstimate();
+  private long observedEpoch;
   private @Nullable CheckpointRef initialRef;
   private @Nullable CheckpointRef trackedRef;
   private @Nullable CheckpointLog previousLog;
@@ -87,8 +90,13 @@ public final class JobMonitor {
     previousLog = log;
     loadManifest(log.published());
     if (attempt == null) loadManifest(log.saved());
+    if (attempt == null || !attempt.isRunning() || attempt.getId().epoch() != observedEpoch) {
+      input = new InputMonitor();
+      capacity = new CapacityEstimate();
+    }
     if (attempt != null && attempt.isRunning()) {
       runningTickCount++;
+      observeAttempt(attempt);
       bottleneck.recordSample(JobStatusBuilder.findBottleneck(attempt));
       checkpointLimit.recordSample(attempt.findCheckpointLimit(MIN_TRIGGER_DELAY));
     } else {
@@ -106,6 +114,31 @@ public final class JobMonitor {
                 && (isBacklogStored || hasBacklog()));
     if (job.history().takeChange() || isLagDue) store.markChanged();
     store.handleTick();
+  }
+
+  private void observeAttempt(AttemptController attempt) {
+    observedEpoch = attempt.getId().epoch();
+    job.manifests()
+        .findManifest(job.getRecord().checkpoints().saved())
+        .ifPresent(
+            saved ->
+                input.recordSample(
+                    saved,
+                    JobStatusBuilder.mergeStages(attempt),
+                    attempt.getInputEnds().isCaughtUp(),
+                    job.leader().platform().scheduler().getEpochMillis()));
+    capacity.recordSamples(
+        attempt.getWorkers().stream()
+            .map(worker -> CapacityEstimate.Sample.fromWorker(worker, attempt.getId()))
+            .toList());
+  }
+
+  InputMonitor getInput() {
+    return input;
+  }
+
+  CapacityEstimate getCapacity() {
+    return capacity;
   }
 
   public long computeLagMillis() {

@@ -51,13 +51,11 @@ public record JobStatusBuilder(
     long lagMillis = state.isActive() ? monitor.computeLagMillis() : 0;
     Optional<String> warning =
         waitingReason.or(
-            () ->
-                Optional.ofNullable(attempt)
-                    .flatMap(current -> findWarning(current, lagMillis, watermarks)));
+            () -> Optional.ofNullable(attempt).flatMap(current -> findWarning(current, lagMillis)));
     String message =
         warning
             .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
-            .orElse(record.goal().message());
+            .orElseGet(() -> describeEnd(record.goal()));
     long latestCheckpoint =
         log.unpublished().isEmpty()
             ? log.getPublishedNumber()
@@ -87,6 +85,12 @@ public record JobStatusBuilder(
         monitor.listLags(),
         job.history().listRecoveries(),
         job.history().listHalts(),
+        job.history().listStops(),
+        monitor
+            .getCapacity()
+            .findEstimate(job.getConfiguration().settings().parallelism())
+            .filter(_ -> state == JobState.RUNNING)
+            .orElse(null),
         collector.findFailure().orElse(""));
   }
 
@@ -131,7 +135,13 @@ public record JobStatusBuilder(
             * job.getConfiguration().settings().checkpointIntervalMillis();
   }
 
-  private static List<StageStatus> mergeStages(AttemptController attempt) {
+  private static String describeEnd(JobRecord.Goal goal) {
+    return goal.state() == JobState.STOPPED || goal.state() == JobState.CANCELLED
+        ? goal.message() + " To resume the job, submit it again."
+        : goal.message();
+  }
+
+  static List<StageStatus> mergeStages(AttemptController attempt) {
     Map<String, StageStatus> stagesByName = new LinkedHashMap<>();
     attempt
         .listMetrics()
@@ -145,8 +155,7 @@ public record JobStatusBuilder(
   }
 
   /** Returns why the job is not healthy, with the most specific cause first. */
-  private Optional<String> findWarning(
-      AttemptController current, long lagMillis, List<WatermarkStatus> watermarks) {
+  private Optional<String> findWarning(AttemptController current, long lagMillis) {
     if (!current.isDeployed()) {
       return current
           .findOutage()
@@ -176,11 +185,7 @@ public record JobStatusBuilder(
                     .filter(_ -> current.isLoadingTables())
                     .map(cause -> cause + findOpenTransaction(current).map(" "::concat).orElse("")))
         .or(() -> findHighLag(current, lagMillis))
-        // Partitions drift apart while the job reads a backlog as fast as it can.
-        .or(
-            () ->
-                StageWatermarks.findLaggingPartition(watermarks)
-                    .filter(_ -> monitor.findBottleneck().isEmpty()))
+        .or(monitor.getInput()::findLaggingPartition)
         .or(collector::findWarning)
         .or(this::findRepeatedRecovery)
         .or(
@@ -204,7 +209,10 @@ public record JobStatusBuilder(
   }
 
   private String describeHealthyJob() {
-    return monitor.findLimit().orElse("Nothing holds the job up.");
+    return monitor
+        .findLimit()
+        .or(monitor.getInput()::findSilence)
+        .orElse("Nothing holds the job up.");
   }
 
   private Optional<String> findSlowMetadataStore() {
@@ -287,14 +295,17 @@ public record JobStatusBuilder(
         .findFirst()
         .map(
             stage ->
-                "Task %d of %s, on worker %s, is saturated and limits the rate."
+                "Task %d of %s, on worker %s, is saturated and limits the rate.%s"
                     .formatted(
                         stage.busiestTask(),
                         stage.name(),
                         current
                             .getWorkers()
                             .get(current.getPlacement().taskOwners().get(stage.busiestTask()))
-                            .getName()))
+                            .getName(),
+                        stage.hotKey().isEmpty()
+                            ? ""
+                            : " Most of its records have the key %s.".formatted(stage.hotKey())))
         .or(
             () ->
                 current

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionCursor<T> implements RecordConsumer<T> {
   private static final long UNKNOWN_TARGET = Long.MAX_VALUE;
   private static final String AHEAD_EVENT = "ahead_record";
+  private static final String INVALID_EVENT = "invalid_record";
 
   private final int partition;
   private final String partitionName;
@@ -166,6 +167,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     }
     movePosition(offset);
     recordCount++;
+    outputs.countEvent(INVALID_EVENT);
     outputs.emitRecord(SourceNode.INVALID_RECORDS, new InvalidRecord(partition, offset, detail));
     return true;
   }

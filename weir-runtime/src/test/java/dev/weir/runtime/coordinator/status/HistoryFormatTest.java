@@ -31,6 +31,31 @@ weir-job-history 1 f585bed2
   }
 
   @Test
+  void readsJobHistoryVersion2() throws IOException {
+    String stored =
+"""
+weir-job-history 2 78b35a78
+{"term":2,"jobId":"a","history":{"checkpoints":[],"recoveries":[],"halts":[{"epochMillis":9,"cause":"invalid"}]},
+"lag":{"skewsByFirstCheckpoint":{},"clockOffsets":{},"timelines":{}}}
+""";
+    JobMonitor.Document document = JobMonitor.FORMAT.decodeDocument("key", stored.getBytes(UTF_8));
+    assertThat(document.history().halts()).containsExactly(new HaltStatus(9, "invalid"));
+    assertThat(document.history().stops()).isEmpty();
+  }
+
+  @Test
+  void readsJobHistoryVersion3() throws IOException {
+    String stored =
+"""
+weir-job-history 3 8091fd12
+{"term":2,"jobId":"a","history":{"checkpoints":[],"recoveries":[],"halts":[{"epochMillis":9,"cause":"invalid"}],"stops":[{"epochMillis":10,"cause":"stopped"}]},
+"lag":{"skewsByFirstCheckpoint":{},"clockOffsets":{},"timelines":{}}}
+""";
+    assertThat(JobMonitor.FORMAT.decodeDocument("key", stored.getBytes(UTF_8)).history().stops())
+        .containsExactly(new HaltStatus(10, "stopped"));
+  }
+
+  @Test
   void readsProcessHistoryVersion1() throws IOException {
     String stored =
 """

@@ -48,7 +48,7 @@ class LagTrackerTest {
             new JobMonitor.Document(
                 1,
                 "job",
-                new JobHistory.State(List.of(), List.of(), List.of()),
+                new JobHistory.State(List.of(), List.of(), List.of(), List.of()),
                 tracker.captureState(true));
         leaderSkewMillis += skewMillis;
         long newSkewMillis = leaderSkewMillis;
