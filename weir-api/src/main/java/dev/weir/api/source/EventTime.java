@@ -70,6 +70,14 @@ public record EventTime<T>(
         null);
   }
 
+  /**
+   * Returns an event time whose clock only the input moves, such as a Kafka input that follows
+   * another job's watermark.
+   */
+  public static <T> EventTime<T> fromInputClock(Duration allowedDelay) {
+    return fromClock(_ -> NO_CLOCK, allowedDelay);
+  }
+
   /** Keeps a stray clock value from moving the clock by more than {@code newConfirmation}. */
   public EventTime<T> withClockConfirmation(Duration newConfirmation) {
     return new EventTime<>(

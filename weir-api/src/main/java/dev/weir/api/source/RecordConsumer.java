@@ -12,6 +12,16 @@ public interface RecordConsumer<T> {
   boolean acceptInvalidRecord(long offset, String detail);
 
   /**
+   * Raises the partition's clock between two records, for an input that has a clock of its own. The
+   * reader must repeat each such call at the same point of a replay; see {@link
+   * EventTime#fromInputClock}.
+   */
+  default void acceptClock(long clock) {
+    throw new JobHaltedException(
+        "The input has a clock, but its RecordConsumer lacks acceptClock. A source that wraps another must forward that method, and a table or an import cannot read such an input.");
+  }
+
+  /**
    * Receives a record of a table's reread; see {@link Source#getRereadHistory}.
    *
    * @param offset that of the reader's position, which a reread does not move

@@ -5,6 +5,7 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
+import dev.weir.connectors.kafka.follow.FollowingSource;
 import dev.weir.connectors.kafka.sink.KafkaSink;
 import dev.weir.connectors.kafka.source.InputOptions;
 import dev.weir.connectors.kafka.source.KafkaSource;
@@ -20,15 +21,20 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
   @Override
   public <T> Source<T> createSource(
       String location, InputFormat<T> format, JobArguments arguments) {
-    return new KafkaSource<>(
-        new InputOptions(location), KafkaClientConfig.createForInput(arguments), format, arguments);
+    InputOptions options = new InputOptions(location);
+    KafkaClientConfig config = KafkaClientConfig.createForInput(arguments);
+    return options.followsCommits()
+        ? new FollowingSource<>(options, config, format, arguments)
+        : new KafkaSource<>(options, config, format, arguments);
   }
 
   @Override
   public <T> Source<T> createTableSource(
       String location, InputFormat<T> format, JobArguments arguments) {
+    InputOptions options = new InputOptions(location);
+    if (options.followsCommits()) throw options.createError("follow", "a table has no watermark");
     return new KafkaTableSource<>(
-        new InputOptions(location), KafkaClientConfig.createForInput(arguments), format, arguments);
+        options, KafkaClientConfig.createForInput(arguments), format, arguments);
   }
 
   @Override

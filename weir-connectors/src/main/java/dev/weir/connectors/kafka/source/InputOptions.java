@@ -29,6 +29,7 @@ public final class InputOptions {
       List.of(
           "start",
           "group",
+          "follow",
           "format",
           "key-format",
           "message-index",
@@ -71,7 +72,29 @@ public final class InputOptions {
         .collect(Collectors.joining("&"));
   }
 
-  KafkaLocation getLocation() {
+  public boolean followsCommits() {
+    return valuesByName.containsKey("follow");
+  }
+
+  /** Returns the options of the commits topic that the option {@code follow} selects. */
+  public InputOptions createCommitOptions(String formatName) {
+    String prefix = findOption("follow", text -> text).orElseThrow();
+    if (!location.name().startsWith(prefix + "."))
+      throw createError("follow", "expected the PREFIX of a job's output topic PREFIX.STREAM");
+    if (findOption("start", StartPosition::parsePosition).orElse(null)
+        instanceof StartPosition.AtOffsets)
+      throw createError("start", "with follow, expected earliest, latest or a time");
+    String text = location.toString();
+    return new InputOptions(
+        "%s/%s.commits?format=%s&start=%s"
+            .formatted(
+                text.substring(0, text.lastIndexOf('/')),
+                prefix,
+                formatName,
+                valuesByName.getOrDefault("start", "earliest")));
+  }
+
+  public KafkaLocation getLocation() {
     return location;
   }
 
@@ -84,7 +107,7 @@ public final class InputOptions {
     }
   }
 
-  ConfigurationException createError(String name, String cause) {
+  public ConfigurationException createError(String name, String cause) {
     return new ConfigurationException(
         "Invalid option %s of %s: %s".formatted(name, location, cause));
   }

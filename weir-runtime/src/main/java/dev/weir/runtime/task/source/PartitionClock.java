@@ -73,7 +73,7 @@ final class PartitionClock {
     return false;
   }
 
-  /** Raises the clock of an idle partition, and returns whether it was below {@code newClock}. */
+  /** Raises the clock without a record, and returns whether it was below {@code newClock}. */
   boolean raiseClock(long newClock) {
     if (newClock <= clock) return false;
     firstValues.clear();

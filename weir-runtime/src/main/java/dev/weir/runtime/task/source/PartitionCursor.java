@@ -143,6 +143,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   @Override
+  public void acceptClock(long newClock) {
+    var _ = clock.raiseClock(newClock);
+  }
+
+  @Override
   public void acceptRereadRecord(long offset, T record) {
     movePosition(offset);
     recordCount++;

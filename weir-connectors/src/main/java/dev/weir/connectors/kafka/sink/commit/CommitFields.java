@@ -44,7 +44,7 @@ public record CommitFields(Map<String, RowPosition> positions, boolean isSynced)
   }
 
   /** {@code commitJson} is a valid commit record. */
-  static CommitFields parseFields(byte[] commitJson) throws IOException {
+  public static CommitFields parseFields(byte[] commitJson) throws IOException {
     Map<String, RowPosition> positions = new TreeMap<>();
     Map<String, String> topicIds = new TreeMap<>();
     boolean isSynced = false;

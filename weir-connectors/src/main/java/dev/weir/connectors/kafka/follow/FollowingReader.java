@@ -1,0 +1,166 @@
+package dev.weir.connectors.kafka.follow;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.ReadStatus;
+import dev.weir.api.source.RecordConsumer;
+import dev.weir.api.source.SourceReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges each partition's rows with the commit records.
+ *
+ * <p>Invariant: a row is passed on after the watermarks of all earlier commits, and before that of
+ * its own. Its clock is therefore a function of the two logs, whatever the timing.
+ */
+final class FollowingReader<T> implements SourceReader<T> {
+  /** Bounds one read, because a commit record is much larger than a row. */
+  private static final int MAX_COMMITS_PER_READ = 64;
+
+  private final String topicName;
+  private final SourceReader<T> rows;
+  private final Map<Integer, CommitCursor> cursorsByPartition = new HashMap<>();
+
+  FollowingReader(String topicName, SourceReader<T> rows) {
+    this.topicName = topicName;
+    this.rows = rows;
+  }
+
+  void addPartition(int partition, SourceReader<FollowedCommit> commits) {
+    cursorsByPartition.put(partition, new CommitCursor(commits));
+  }
+
+  @Override
+  public ReadStatus readRecords(int partition, int maxRecordCount, RecordConsumer<T> consumer)
+      throws IOException {
+    CommitCursor cursor = getCursor(partition);
+    long startOffset = rows.getPosition(partition).offset();
+    for (int count = 0; count < MAX_COMMITS_PER_READ; count++) {
+      if (cursor.commit == null) {
+        ReadStatus status = cursor.reader.readRecords(0, 1, cursor);
+        if (cursor.commit == null) return status;
+      }
+      long endOffset = cursor.commit.getRowEndOffset(new TopicPartition(topicName, partition));
+      long offset = rows.getPosition(partition).offset();
+      if (offset < endOffset) {
+        if (offset - startOffset >= maxRecordCount) return ReadStatus.AVAILABLE;
+        RowLimit<T> limit = new RowLimit<>(endOffset, consumer);
+        ReadStatus status =
+            rows.readRecords(partition, maxRecordCount - (int) (offset - startOffset), limit);
+        if (!limit.isReached && rows.getPosition(partition).offset() < endOffset)
+          return status == ReadStatus.AVAILABLE ? status : ReadStatus.FETCHING;
+      }
+      consumer.acceptClock(cursor.commit.watermark());
+      cursor.commit = null;
+      cursor.position = cursor.reader.getPosition(0);
+    }
+    return ReadStatus.AVAILABLE;
+  }
+
+  @Override
+  public PartitionPosition getPosition(int partition) {
+    return new FollowPosition(rows.getPosition(partition), getCursor(partition).position)
+        .encodePosition();
+  }
+
+  @Override
+  public void recordBarrier() {
+    rows.recordBarrier();
+    cursorsByPartition.values().forEach(cursor -> cursor.reader.recordBarrier());
+  }
+
+  @Override
+  public Optional<String> findOutage() {
+    return rows.findOutage()
+        .or(
+            () ->
+                cursorsByPartition.values().stream()
+                    .flatMap(cursor -> cursor.reader.findOutage().stream())
+                    .findFirst());
+  }
+
+  @Override
+  public Optional<Duration> findEndAge(int partition) {
+    return getCursor(partition).reader.findEndAge(0);
+  }
+
+  @Override
+  public List<EndOffset> listEndOffsets() {
+    return rows.listEndOffsets();
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    cursorsByPartition.values().forEach(cursor -> cursor.reader.close());
+  }
+
+  private CommitCursor getCursor(int partition) {
+    return Objects.requireNonNull(cursorsByPartition.get(partition));
+  }
+
+  /** Holds the commit record whose rows are being read. {@code position} is before it. */
+  private static final class CommitCursor implements RecordConsumer<FollowedCommit> {
+    final SourceReader<FollowedCommit> reader;
+    PartitionPosition position;
+    @Nullable FollowedCommit commit;
+
+    CommitCursor(SourceReader<FollowedCommit> reader) {
+      this.reader = reader;
+      position = reader.getPosition(0);
+    }
+
+    @Override
+    public boolean acceptRecord(long offset, FollowedCommit record) {
+      if (commit != null) return false;
+      commit = record;
+      return true;
+    }
+
+    @Override
+    public boolean acceptInvalidRecord(long offset, String detail) {
+      if (commit != null) return false;
+      throw new JobHaltedException(
+          "Cannot follow the commits topic at offset=%d: %s. The option follow must name the prefix of a Weir job's output."
+              .formatted(offset, detail));
+    }
+  }
+
+  /** Refuses the rows of later commits. */
+  private static final class RowLimit<T> implements RecordConsumer<T> {
+    private final long endOffset;
+    private final RecordConsumer<T> consumer;
+    boolean isReached;
+
+    RowLimit(long endOffset, RecordConsumer<T> consumer) {
+      this.endOffset = endOffset;
+      this.consumer = consumer;
+    }
+
+    @Override
+    public boolean acceptRecord(long offset, T record) {
+      isReached = offset >= endOffset;
+      return !isReached && consumer.acceptRecord(offset, record);
+    }
+
+    @Override
+    public boolean acceptInvalidRecord(long offset, String detail) {
+      isReached = offset >= endOffset;
+      return !isReached && consumer.acceptInvalidRecord(offset, detail);
+    }
+
+    @Override
+    public void setFailedOffset(long offset) {
+      consumer.setFailedOffset(offset);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.weir.connectors.kafka.follow;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.OffsetListener;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.source.InputOptions;
+import dev.weir.connectors.kafka.source.KafkaSource;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+
+/** One stream of another job's Kafka output. Its clock is the watermark of that job. */
+public final class FollowingSource<T> implements Source<T> {
+  private final String topicName;
+  private final Source<T> rows;
+  private final Source<FollowedCommit> commits;
+
+  public FollowingSource(
+      InputOptions options,
+      KafkaClientConfig config,
+      InputFormat<T> format,
+      JobArguments arguments) {
+    topicName = options.getLocation().name();
+    rows = new KafkaSource<>(options, config, format, arguments);
+    if (rows.isBounded()) throw options.createError("follow", "it cannot be used with --bounded");
+    commits =
+        new KafkaSource<>(
+            options.createCommitOptions(FollowedCommit.FORMAT_NAME),
+            config,
+            new FollowedCommit.Format(),
+            arguments);
+  }
+
+  @Override
+  public String describeLocation() {
+    return rows.describeLocation();
+  }
+
+  @Override
+  public boolean isBounded() {
+    return false;
+  }
+
+  /** A commit position must not be after that of a partition's first row, so it is found first. */
+  @Override
+  public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
+      throws IOException {
+    PartitionPosition commitStart =
+        commits.discoverPartitions(listEarliestCommit(savedPositions)).getFirst();
+    List<PartitionPosition> positions = new ArrayList<>(savedPositions);
+    rows.discoverPartitions(listRowPositions(savedPositions)).stream()
+        .skip(savedPositions.size())
+        .forEach(start -> positions.add(new FollowPosition(start, commitStart).encodePosition()));
+    return positions;
+  }
+
+  @Override
+  public void checkReachable(
+      List<PartitionPosition> savedPositions, IntUnaryOperator taskByPartition) throws IOException {
+    rows.checkReachable(listRowPositions(savedPositions), taskByPartition);
+    commits.checkReachable(listEarliestCommit(savedPositions));
+  }
+
+  @Override
+  public Optional<OffsetListener> findOffsetListener() {
+    return rows.findOffsetListener();
+  }
+
+  @Override
+  public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
+      throws IOException {
+    FollowingReader<T> reader =
+        new FollowingReader<>(
+            topicName, rows.openReader(listRowPositions(positions), dataListener));
+    try {
+      for (PartitionPosition position : positions) {
+        PartitionPosition commit = FollowPosition.decodePosition(position).commits();
+        reader.addPartition(
+            position.partition(), commits.openReader(List.of(commit), dataListener));
+      }
+    } catch (IOException | RuntimeException exception) {
+      reader.close();
+      throw exception;
+    }
+    return reader;
+  }
+
+  private static List<PartitionPosition> listRowPositions(List<PartitionPosition> positions) {
+    return positions.stream()
+        .map(FollowPosition::decodePosition)
+        .map(FollowPosition::rows)
+        .toList();
+  }
+
+  private static List<PartitionPosition> listEarliestCommit(List<PartitionPosition> positions) {
+    return positions.stream()
+        .map(FollowPosition::decodePosition)
+        .map(FollowPosition::commits)
+        .min(Comparator.comparingLong(PartitionPosition::offset))
+        .stream()
+        .toList();
+  }
+}
