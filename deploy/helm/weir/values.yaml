@@ -35,6 +35,8 @@ worker:
   memory: 8Gi
   javaOptions: ""
   diskCacheGib: 24
+  # Needs Kubernetes 1.35, which labels each pod with its zone. A worker then reads Kafka replicas in that zone.
+  usesZone: false
   # Further flags of `weir worker`, such as --state-memory=3g.
   flags: []
   nodeSelector: {}

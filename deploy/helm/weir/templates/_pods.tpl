@@ -61,6 +61,7 @@ envFrom: [{secretRef: {name: {{ quote . }}}}]
 env:
   - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
   - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+  - {name: POD_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
   - name: WEIR_JAVA_OPTIONS
     value: {{ printf "-XX:ActiveProcessorCount=%d %s" (max 1 (int $settings.cpu)) $settings.javaOptions | trim | quote }}
 args:

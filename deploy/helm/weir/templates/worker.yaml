@@ -32,6 +32,9 @@ spec:
             - --warm-up
             # The container's own file system is new after each restart.
             - --ready-file=/tmp/ready
+            {{- if .Values.worker.usesZone }}
+            - --zone=$(POD_ZONE)
+            {{- end }}
             {{- range .Values.worker.flags }}
             - {{ quote . }}
             {{- end }}

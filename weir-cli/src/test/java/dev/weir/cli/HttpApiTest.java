@@ -108,6 +108,7 @@ class HttpApiTest extends ProcessTest {
         .contains("weir_job_state{job_name=\"counting\",state=\"running\"} 1.0")
         .containsPattern("weir_stage_watermark_seconds\\{.*partition=\"\\d+\",source=\"numbers\"")
         .containsPattern("weir_stage_events_total\\{event=\"first_number\",.*counter\"} [1-9]")
+        .containsPattern("weir_worker_used_bytes\\{resource=\"state_memory\".*} [1-9]")
         .contains("weir_job_degraded{job_name=\"counting\"}")
         .contains("weir_stale_writes_total{boundary=\"sink\"} 0.0");
     String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yaml"));

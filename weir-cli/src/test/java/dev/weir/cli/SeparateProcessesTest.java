@@ -39,7 +39,8 @@ class SeparateProcessesTest extends ProcessTest {
       Path warmUpDirectory = Files.createDirectories(directory.resolve("worker/warm-up"));
       Files.writeString(warmUpDirectory.resolve("state"), "left by a killed process");
       Weir.Command worker =
-          weir.startCommand("worker --settings weir.conf --directory worker --warm-up");
+          weir.startCommand(
+              "worker --settings weir.conf --directory worker --warm-up --ready-file ready");
       weir.runCommand(
           "generate --output input --meters 50 --rounds 80 --partitions 2 --dirty 0.02");
 
@@ -51,6 +52,7 @@ class SeparateProcessesTest extends ProcessTest {
       weir.runCommand("verify --input input --output output");
       assertThat(weir.runCommand("state inspect meter" + cluster))
           .contains("all checksums are correct");
+      Weir.waitUntil(() -> Files.exists(directory.resolve("ready")), exists -> exists);
       // Only an overloaded machine lets the warm-up end by its timeout.
       assertThat(Files.readString(worker.errorFile()))
           .containsPattern("(?s)(The job warm-up finished|The job did not finish in).*listens on");

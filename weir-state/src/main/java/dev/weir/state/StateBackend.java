@@ -46,6 +46,10 @@ public interface StateBackend extends AutoCloseable {
     return 0;
   }
 
+  default StateUsage measureUsage() {
+    return StateUsage.NONE;
+  }
+
   /** Deletes the local files of a job that no longer runs. Blocks. */
   void deleteLocalFiles(String jobId);
 

@@ -126,6 +126,15 @@ public final class TieredStateBackend implements StateBackend {
     return resources.memoryBudget().getAllocatedBytes();
   }
 
+  @Override
+  public StateUsage measureUsage() {
+    return new StateUsage(
+        getNativeByteCount(),
+        resources.memoryBudget().getLimitBytes(),
+        resources.diskCache().getUsedBytes(),
+        resources.diskCache().getLimitBytes());
+  }
+
   /** Closes the cache's file handles. Each store's owner closes that store. */
   @Override
   public void close() {

@@ -9,6 +9,7 @@ import dev.weir.runtime.control.JobStatus.CheckpointStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
+import dev.weir.state.StateUsage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -65,8 +66,23 @@ final class ClusterMetrics {
           Tags.of("worker", worker.name()),
           worker.taskCount(),
           "Assigned task indexes");
+      addUsage(worker.usage(), Tags.of("worker", worker.name()));
     }
     status.jobs().forEach(this::addJob);
+  }
+
+  private void addUsage(ClusterStatus.WorkerUsage usage, Tags tags) {
+    StateUsage state = usage.state();
+    addResource(tags.and("resource", "heap"), usage.heapBytes(), usage.heapLimitBytes());
+    addResource(
+        tags.and("resource", "state_memory"), state.memoryBytes(), state.memoryLimitBytes());
+    addResource(
+        tags.and("resource", "disk_cache"), state.diskCacheBytes(), state.diskCacheLimitBytes());
+  }
+
+  private void addResource(Tags tags, long usedBytes, long limitBytes) {
+    addGauge("worker_used_bytes", tags, (double) usedBytes, "Used memory or disk space");
+    addGauge("worker_limit_bytes", tags, (double) limitBytes, "The limit of that use");
   }
 
   private void addJob(JobStatus job) {

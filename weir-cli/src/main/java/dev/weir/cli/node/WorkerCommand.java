@@ -11,6 +11,7 @@ import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.runtime.worker.Worker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,12 @@ public final class WorkerCommand extends ServerCommand {
           "Read Kafka input from replicas whose broker.rack is this. Default: from leaders.")
   private @Nullable String zone;
 
+  @Option(
+      names = "--ready-file",
+      paramLabel = "FILE",
+      description = "Create this file once the worker has joined the leader and loaded its jobs.")
+  private @Nullable Path readyFile;
+
   @Mixin private final NodeOptions node = new NodeOptions();
   @Mixin private final WorkerOptions resources = new WorkerOptions();
 
@@ -67,6 +74,8 @@ public final class WorkerCommand extends ServerCommand {
       throw new ConfigurationException("--zone must not be empty");
     if (zone != null) System.setProperty(KafkaClientConfig.ZONE_PROPERTY, zone);
     Optional<PidFile> directoryLock = lockDirectory();
+    Path file = readyFile;
+    if (file != null) Files.deleteIfExists(file);
     Platform platform = node.openPlatform(credentials, DEFAULT_PORT, resources.getCoreCount());
     String name = node.getName(platform);
     if (warmsUp && directoryLock.isPresent())
@@ -80,6 +89,7 @@ public final class WorkerCommand extends ServerCommand {
             resources.getCoreCount());
     Worker worker =
         resources.startWorker(platform, name, directory, directoryLock.isPresent(), readServer);
+    if (file != null) worker.runWhenReady(() -> createReadyFile(file));
     installShutdownHook(worker::shutDown);
     LoggerFactory.getLogger(getClass())
         .info(
@@ -89,6 +99,14 @@ public final class WorkerCommand extends ServerCommand {
             resources.getCoreCount(),
             readServer.getUrl());
     return List.of(worker, directoryLock);
+  }
+
+  private void createReadyFile(Path file) {
+    try {
+      Files.createFile(file);
+    } catch (IOException exception) {
+      LoggerFactory.getLogger(getClass()).error("Cannot create --ready-file={}", file, exception);
+    }
   }
 
   /** Returns no lock if the disk is full, read-only or broken. */

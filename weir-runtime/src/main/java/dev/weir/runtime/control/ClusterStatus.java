@@ -1,5 +1,6 @@
 package dev.weir.runtime.control;
 
+import dev.weir.state.StateUsage;
 import java.util.List;
 import java.util.Map;
 
@@ -40,7 +41,16 @@ public record ClusterStatus(
    * stage.
    */
   public record WorkerStatus(
-      String name, long pid, String address, int coreCount, int taskCount, boolean isDraining) {}
+      String name,
+      long pid,
+      String address,
+      int coreCount,
+      int taskCount,
+      boolean isDraining,
+      WorkerUsage usage) {}
+
+  /** A worker's memory and disk. All figures are 0 until its first heartbeat. */
+  public record WorkerUsage(long heapBytes, long heapLimitBytes, StateUsage state) {}
 
   /** A process that the leader lost. {@code role} is "leader", "standby" or "worker". */
   public record LostProcess(long epochMillis, String role, String name, long pid) {}

@@ -138,7 +138,9 @@ public record JobStatus(
           recordsPerSecond + other.recordsPerSecond,
           Math.max(busyFraction, other.busyFraction),
           other.busyFraction > busyFraction ? other.busiestTask : busiestTask,
-          other.busyFraction > busyFraction ? other.hotKey : hotKey,
+          other.busyFraction > busyFraction || other.busiestTask == busiestTask
+              ? other.hotKey
+              : hotKey,
           busyThreadCount + other.busyThreadCount,
           Math.max(backPressuredFraction, other.backPressuredFraction),
           mergedCounts);

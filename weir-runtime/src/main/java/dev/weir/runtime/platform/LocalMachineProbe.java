@@ -32,6 +32,11 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
   }
 
   @Override
+  public long getUsedHeapBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  @Override
   public void probeDisk() throws IOException {
     byte[] block = new byte[BLOCK_BYTES];
     ThreadLocalRandom.current().nextBytes(block);

@@ -15,4 +15,7 @@ public interface MachineProbe {
 
   /** Returns the processor time of the process, divided by the number of its processors. */
   long getProcessorNanos();
+
+  /** Returns the used heap, with garbage. */
+  long getUsedHeapBytes();
 }

@@ -53,6 +53,7 @@ public sealed interface Report {
       boolean isDraining,
       Readiness readiness,
       double processorShare,
+      ClusterStatus.WorkerUsage usage,
       @Nullable Long clockMillis)
       implements Report {}
 

@@ -12,7 +12,7 @@ final class HotKeySampler {
   static final int ROUND_SAMPLE_COUNT = 256;
   private static final int MAX_TEXT_LENGTH = 100;
 
-  private final Function<ByteBuffer, String> keyFormatter;
+  private final Function<byte[], String> keyFormatter;
   private @Nullable ByteBuffer candidate;
   private @Nullable ByteBuffer countedKey;
   private int voteCount;
@@ -20,7 +20,7 @@ final class HotKeySampler {
   private int sampleCount;
   private volatile String hotKey = "";
 
-  HotKeySampler(Function<ByteBuffer, String> keyFormatter) {
+  HotKeySampler(Function<byte[], String> keyFormatter) {
     this.keyFormatter = keyFormatter;
   }
 
@@ -31,12 +31,13 @@ final class HotKeySampler {
 
   void addSample(ByteBuffer key) {
     if (key.equals(countedKey)) matchCount++;
-    if (voteCount == 0)
-      candidate = ByteBuffer.allocate(key.remaining()).put(key.duplicate()).flip();
+    if (voteCount == 0) candidate = ByteBuffer.wrap(copyBytes(key));
     voteCount += key.equals(candidate) ? 1 : -1;
     if (++sampleCount < ROUND_SAMPLE_COUNT) return;
     String text =
-        countedKey != null && 2 * matchCount > sampleCount ? keyFormatter.apply(countedKey) : "";
+        countedKey != null && 2 * matchCount > sampleCount
+            ? keyFormatter.apply(copyBytes(countedKey))
+            : "";
     hotKey =
         text.codePoints()
             .limit(MAX_TEXT_LENGTH)
@@ -47,6 +48,12 @@ final class HotKeySampler {
     voteCount = 0;
     matchCount = 0;
     sampleCount = 0;
+  }
+
+  private static byte[] copyBytes(ByteBuffer key) {
+    byte[] bytes = new byte[key.remaining()];
+    key.get(key.position(), bytes);
+    return bytes;
   }
 
   /** Returns the start of the key's text, or an empty string. */

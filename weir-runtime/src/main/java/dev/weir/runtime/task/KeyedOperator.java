@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
+import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
@@ -35,6 +36,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private final Codec<K> keyCodec;
   final Codec<T> recordCodec;
   final DeferredRecords<T> deferred;
+  private final HotKeySampler keySampler;
   final TimerChainGuard chainGuard;
   final WatermarkLimiter limiter = new WatermarkLimiter();
 
@@ -77,6 +79,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
         function instanceof SlidingWindowOperator || function instanceof SessionWindowOperator;
     keyCodec = node.partitioning().keyCodec();
     recordCodec = node.partitioning().recordCodec();
+    keySampler =
+        meter.createKeySampler(key -> String.valueOf(keyCodec.readValue(new ByteArrayInput(key))));
     chainGuard = new TimerChainGuard(node.name(), this::encodeKey);
   }
 
@@ -99,6 +103,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   /** Processes or defers the next group of records, and returns their count. */
   int processGroup(BatchReader reader) {
     int count = reader.readGroup(store);
+    if (count > 0) keySampler.addSample(reader.getKey(keySampler.selectIndex(count)));
     processRecords(reader, count);
     meter.countCall();
     chainGuard.recordInputTime(position.watermark);

@@ -2,7 +2,6 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.runtime.exchange.Channel;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +37,7 @@ public final class TaskMeter {
   private boolean isGated;
   private @Nullable Channel lastBlockedChannel;
 
-  HotKeySampler createKeySampler(Function<ByteBuffer, String> keyFormatter) {
+  HotKeySampler createKeySampler(Function<byte[], String> keyFormatter) {
     HotKeySampler sampler = new HotKeySampler(keyFormatter);
     keySampler = sampler;
     return sampler;

@@ -64,6 +64,10 @@ final class Preloader {
             });
   }
 
+  boolean hasPendingLoads() {
+    return !pendingLoads.isEmpty();
+  }
+
   private void recordLoad(Command.LoadJob load) {
     pendingLoads.remove(load);
     failuresByJobId.remove(load.jobId());

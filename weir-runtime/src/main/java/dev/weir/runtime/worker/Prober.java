@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.MachineProbe;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
@@ -32,6 +33,13 @@ final class Prober {
     sampleProcessorNanos = machine.getProcessorNanos();
     return (sampleProcessorNanos - previousProcessorNanos)
         / (double) Math.max(1, sampleNanos - previousNanos);
+  }
+
+  ClusterStatus.WorkerUsage measureUsage() {
+    return new ClusterStatus.WorkerUsage(
+        machine.getUsedHeapBytes(),
+        context.settings().heapBytes(),
+        context.stateBackend().measureUsage());
   }
 
   void probeServers(Command.Probe probe) {

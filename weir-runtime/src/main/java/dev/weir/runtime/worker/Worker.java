@@ -45,6 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class Worker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
+  /** The leader has asked for the jobs that a new worker must load by then. */
+  private static final int READY_PING_COUNT = 4;
+
   private final Platform platform;
   private final WorkerAddress address;
   private final EventLoop loop;
@@ -61,6 +64,7 @@ public final class Worker implements AutoCloseable {
   private final Map<String, WarmStores> warmStoresByJobId = new TreeMap<>();
   private final CacheIndex cacheIndex;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private boolean isDraining;
   private boolean isLeaving;
   private long pingCount;
@@ -144,6 +148,11 @@ public final class Worker implements AutoCloseable {
     return closed;
   }
 
+  /** Runs {@code action} once this worker has joined a leader and loaded the jobs. */
+  public void runWhenReady(Runnable action) {
+    var _ = ready.thenRunAsync(action, platform.scheduler().getBlockingExecutor());
+  }
+
   private void closeIfHandedOver() {
     if (isLeaving && listAttempts().isEmpty()) close();
   }
@@ -186,6 +195,7 @@ public final class Worker implements AutoCloseable {
             isDraining,
             preloader.checkReadiness(),
             prober.measureProcessorShare(),
+            prober.measureUsage(),
             TimeUnit.NANOSECONDS.toMillis(context.platform().scheduler().getNanos())));
   }
 
@@ -344,6 +354,7 @@ public final class Worker implements AutoCloseable {
       switch (command) {
         case Command.Ping _ -> {
           if (pingCount++ % 2 == 0) sendHeartbeat();
+          if (pingCount > READY_PING_COUNT && !preloader.hasPendingLoads()) ready.complete(null);
         }
         case Command.WatchStandby _, Command.AnnounceTerm _ -> {} // For the LeaderConnection.
         case Command.TakeOver _ -> {} // For a standby.

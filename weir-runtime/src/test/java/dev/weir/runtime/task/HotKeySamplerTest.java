@@ -7,7 +7,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class HotKeySamplerTest {
-  private final HotKeySampler sampler = new HotKeySampler(key -> "key " + key.getInt(0));
+  private final HotKeySampler sampler =
+      new HotKeySampler(key -> "key " + ByteBuffer.wrap(key).getInt());
   private final Random random = new Random(1);
   private final ByteBuffer reusedKey = ByteBuffer.allocate(4);
 

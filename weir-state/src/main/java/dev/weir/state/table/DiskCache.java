@@ -26,6 +26,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +73,7 @@ public final class DiskCache {
   private final Map<FileKey, Double> remoteReadCounts = new HashMap<>();
 
   private int readsSinceHalving;
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong(); // Written under this lock.
   private long unpinnedBytes;
 
   /** Adopts the files that an earlier process left in {@code directory}; null disables caching. */
@@ -84,7 +85,7 @@ public final class DiskCache {
       if (!jobDirectory.getName().startsWith(JOB_DIRECTORY_PREFIX)) continue;
       for (File file : listDirectory(jobDirectory)) {
         CachedFile cachedFile = new CachedFile(file.toPath(), file.length());
-        usedBytes += cachedFile.byteCount;
+        usedBytes.addAndGet(cachedFile.byteCount);
         addFile(new FileKey(jobDirectory.getName(), file.getName()), cachedFile);
       }
     }
@@ -101,6 +102,15 @@ public final class DiskCache {
     return Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** Takes no lock, because its holder may wait for the disk. */
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  public long getLimitBytes() {
+    return limitBytes;
   }
 
   public JobFiles getJobFiles(String jobId) {
@@ -124,7 +134,7 @@ public final class DiskCache {
       CachedFile file = files.remove(key);
       if (file == null) continue;
       if (unpinnedFiles.remove(key)) unpinnedBytes -= file.byteCount;
-      usedBytes -= file.byteCount;
+      usedBytes.addAndGet(-file.byteCount);
       openFiles.remove(file);
       removedFiles.add(file);
     }
@@ -133,7 +143,7 @@ public final class DiskCache {
 
   private synchronized List<CachedFile> evictFiles() {
     List<CachedFile> evictedFiles = new ArrayList<>();
-    while (usedBytes > limitBytes && !files.isEmpty()) {
+    while (usedBytes.get() > limitBytes && !files.isEmpty()) {
       FileKey key = unpinnedFiles.isEmpty() ? findColdestFile() : unpinnedFiles.getFirst();
       evictedFiles.addAll(removeFiles(List.of(key)));
     }
@@ -159,7 +169,7 @@ public final class DiskCache {
   }
 
   private synchronized void releaseBytes(long byteCount) {
-    usedBytes -= byteCount;
+    usedBytes.addAndGet(-byteCount);
   }
 
   private synchronized void registerHandle(FileKey key, CachedFile file) {
@@ -200,7 +210,7 @@ public final class DiskCache {
 
     boolean hasSpaceFor(long byteCount) {
       synchronized (DiskCache.this) {
-        return directory != null && usedBytes - unpinnedBytes + byteCount <= limitBytes;
+        return directory != null && usedBytes.get() - unpinnedBytes + byteCount <= limitBytes;
       }
     }
 
@@ -226,7 +236,7 @@ public final class DiskCache {
                 - (double) Math.max(MIN_REPLACING_READ_COUNT, byteCount >> 20);
         if (excessCount <= 0 || files.containsKey(key)) return false;
         double maxReadsPerByte = excessCount / 2 / (double) byteCount;
-        long freeBytes = limitBytes - usedBytes;
+        long freeBytes = limitBytes - usedBytes.get();
         for (CachedFile file : files.values()) {
           if (file.computeReadsPerByte() < maxReadsPerByte) freeBytes += file.byteCount;
           if (freeBytes >= byteCount) return true;
@@ -273,7 +283,7 @@ public final class DiskCache {
         if (!pinCounts.containsKey(key) || files.containsKey(key) || !filesBeingWritten.add(key)) {
           return true;
         }
-        usedBytes += length;
+        usedBytes.addAndGet(length);
       }
       evictFiles().forEach(CachedFile::deleteFile);
       Path jobDirectory = directory.resolve(key.jobDirectoryName());
@@ -302,7 +312,7 @@ public final class DiskCache {
             ageReadCounts();
             addFile(key, file);
           } else {
-            usedBytes -= length;
+            usedBytes.addAndGet(-length);
           }
         }
       }
@@ -317,7 +327,7 @@ public final class DiskCache {
         throws TemporaryFile.AccessException {
       synchronized (DiskCache.this) {
         if (directory == null || !hasSpaceFor(byteCount)) return null;
-        usedBytes += byteCount;
+        usedBytes.addAndGet(byteCount);
       }
       evictFiles().forEach(CachedFile::deleteFile);
       try {

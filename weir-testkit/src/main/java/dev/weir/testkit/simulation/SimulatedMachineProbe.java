@@ -27,6 +27,11 @@ record SimulatedMachineProbe(SimulatedProcess process) implements MachineProbe {
   }
 
   @Override
+  public long getUsedHeapBytes() {
+    return 0;
+  }
+
+  @Override
   public long getProcessorNanos() {
     return 0;
   }

@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
@@ -308,6 +309,29 @@ final class StatusTest {
               .extracting(stop -> stop.cause().split(" ", 2)[0])
               .containsExactly("Stopped", "Cancelled");
           assertThat(run.getStatus().halts()).isEmpty();
+        });
+  }
+
+  @Test
+  void namesHotKey() {
+    run.graph =
+        pipeline ->
+            pipeline
+                .readSource("input", run.source)
+                .partitionByKey(
+                    number -> number % 10 == 0 ? "rare" + number : "frequent",
+                    Codecs.STRING,
+                    Codecs.LONG)
+                .<Long>applyFunction("copy", _ -> (number, context) -> context.emitRecord(number))
+                .mapRecords(CopyingCluster.Row::new)
+                .writeAppends("rows", CopyingCluster.Row.class);
+    run.runScript(
+        () -> {
+          run.addNumbers(2000, Duration.ofMinutes(5));
+          run.submitJob(1);
+          run.sleepFor(Duration.ofMinutes(4));
+
+          assertThat(run.getStatus().stages().getLast().hotKey()).isEqualTo("frequent");
         });
   }
 

@@ -10,6 +10,7 @@ import dev.weir.runtime.protocol.MessageTooLargeException;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
+import dev.weir.state.StateUsage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ public final class WorkerSession {
           false,
           new Report.Readiness(List.of(), List.of(), Map.of()),
           0,
+          new ClusterStatus.WorkerUsage(0, 0, StateUsage.NONE),
           null);
 
   /** {@code failureHandler} gets the report that takes the place of an unsendable command. */
@@ -279,6 +281,12 @@ public final class WorkerSession {
 
   public ClusterStatus.WorkerStatus describeStatus(int taskCount) {
     return new ClusterStatus.WorkerStatus(
-        getName(), hello.pid(), getAddress().address(), hello.coreCount(), taskCount, isDraining);
+        getName(),
+        hello.pid(),
+        getAddress().address(),
+        hello.coreCount(),
+        taskCount,
+        isDraining,
+        heartbeat.usage());
   }
 }
