@@ -1,6 +1,6 @@
 # State: refilling the disk cache after a loss
 
-The last section describes the present design, which replaced the pauses and the pacing of the first three.
+"One queue" describes the design that replaced the pauses and the pacing of the first three sections. cold-backfill.md adds a rate to it.
 
 ## Problem
 

@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * The bytes that the passing of time permits a worker to download. At the full rate, all that was
  * missing is local after {@link #REFILL_SECONDS}. A slow lookup or snapshot shows that the store,
- * the network or the CPU is saturated, and lowers the rate for a while. Not thread-safe.
+ * the network or the CPU is saturated, and lowers the rate for a while. Not thread-safe. See
+ * journal/cold-backfill.md.
  *
  * <p>Invariant: the rate is at least the full rate divided by {@link #YIELD_DIVISOR}.
  */
