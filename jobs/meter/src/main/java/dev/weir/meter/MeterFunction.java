@@ -73,8 +73,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     }
     long windowStart = reading.computeWindowEnd() - Intervals.WINDOW_MILLIS;
     if (context.getJobWatermark() >= windowStart
-        && context.getJobWatermark() < windowStart + Intervals.MINUTE_MILLIS)
-      removeObsoleteWindow(getState().windowIndex(), context);
+        && context.getJobWatermark() < windowStart + Intervals.MINUTE_MILLIS
+        && openWindows.hasPreviousWindow()) removeObsoleteWindow(getState().windowIndex(), context);
     long minuteEnd = Intervals.computeMinuteEnd(reading.timestamp());
     if (minuteEnd > context.getRecordWatermark()) {
       context.emitRecord(new FeederEnergy(reading.feederId(), minuteEnd, reading.energyMilliwh()));
@@ -86,18 +86,21 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   @Override
   public void processTimer(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
     int windowIndex = Intervals.computeWindowIndex(windowEnd - 1);
-    Window window =
-        emitRevision(findWindow(windowIndex, context.getJobWatermark()), windowIndex, context);
-    if (windowIndex == getState().windowIndex() - 1) {
-      closedWindows.putValue(windowEnd, window);
+    int latestIndex = meterState.getValueOrDefault(MeterState.INITIAL).windowIndex();
+    if (windowIndex == latestIndex - 1) {
+      Window window = findEarlierWindow(windowIndex, latestIndex, context.getJobWatermark());
+      closedWindows.putValue(windowEnd, emitRevision(window, windowIndex, context));
     } else {
-      storeWindow(windowIndex, window);
+      Window window = findWindow(windowIndex, context.getJobWatermark());
+      storeWindow(windowIndex, emitRevision(window, windowIndex, context));
     }
   }
 
   @Override
   public void processCheckpoint(KeyedContext<Long, FeederEnergy> context) {
-    context.emitRecord(BillingRow.TAG, getState().billing().createRow(context.getKey()));
+    long meterId = context.getKey();
+    BillingTotals billing = meterState.getValueOrDefault(MeterState.INITIAL).billing();
+    context.emitRecord(BillingRow.TAG, billing.createRow(meterId));
   }
 
   @Override
@@ -220,10 +223,14 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   Window findWindow(int windowIndex, long jobWatermark) {
     MeterState state = getState();
     if (windowIndex == state.windowIndex()) return state.window();
+    return findEarlierWindow(windowIndex, state.windowIndex(), jobWatermark);
+  }
+
+  private Window findEarlierWindow(int windowIndex, int latestIndex, long jobWatermark) {
     Window window =
         hasEnded(windowIndex, jobWatermark)
             ? null
-            : openWindows.findWindow(windowIndex, state.windowIndex());
+            : openWindows.findWindow(windowIndex, latestIndex);
     if (window == null) window = closedWindows.getValue(Intervals.computeWindowEnd(windowIndex));
     return window == null ? Window.EMPTY : window;
   }

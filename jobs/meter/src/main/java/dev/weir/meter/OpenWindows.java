@@ -23,6 +23,10 @@ final class OpenWindows {
             "open-windows", Codecs.forClass(Integer.class), Codecs.forCompactRecord(Window.class));
   }
 
+  boolean hasPreviousWindow() {
+    return previousWindow.getValue() != null;
+  }
+
   @Nullable Window findWindow(int index, int latestIndex) {
     Window window = index == latestIndex - 1 ? previousWindow.getValue() : null;
     return window == null ? otherWindows.getValue(index) : window;

@@ -138,13 +138,16 @@ public final class TypedRowWriter<T> {
         if (value.equals(previous.strings[index])) continue;
         output.writeString(value);
         previous.strings[index] = value;
+        mask |= 1 << (index % Byte.SIZE);
       } else {
-        long value = row.numbers[valueIndexes[index]];
-        if (value == numbers[index]) continue;
-        output.writeSignedVarLong(value - numbers[index]);
-        numbers[index] = value;
+        long difference = row.numbers[valueIndexes[index]] - numbers[index];
+        numbers[index] += difference;
+        // A branch on the difference would be unpredictable, so the byte of a 0 is removed again.
+        int isChanged = (int) ((difference | -difference) >>> (Long.SIZE - 1));
+        output.writeSignedVarLong(difference);
+        output.truncateTo(output.getLength() - 1 + isChanged);
+        mask |= isChanged << (index % Byte.SIZE);
       }
-      mask |= 1 << (index % Byte.SIZE);
     }
     output.getArray()[maskOffset] = (byte) mask;
   }

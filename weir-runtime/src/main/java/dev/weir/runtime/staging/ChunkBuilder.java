@@ -1,6 +1,7 @@
 package dev.weir.runtime.staging;
 
 import dev.weir.api.codec.ByteArrayOutput;
+import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
@@ -37,6 +38,10 @@ final class ChunkBuilder<T> {
   private final OutputSchema<T> schema;
   private final long checkpoint;
   private final @Nullable Column<T> shardColumn;
+
+  /** The index of {@link #shardColumn} if it is an integer of {@link ColumnValues}, or -1. */
+  private final int shardValueIndex;
+
   private final int taskShard;
   private final @Nullable ChunkEncoder<T>[] encoders;
   private final int[] rowCounts;
@@ -64,6 +69,8 @@ final class ChunkBuilder<T> {
     this.taskShard = taskShard;
     shardColumn =
         schema.keyColumns().isEmpty() || shardCount == 1 ? null : schema.keyColumns().getFirst();
+    shardValueIndex =
+        shardColumn instanceof Column.OfLong ? ColumnValues.findIndex(shardColumn) : -1;
     encoders = (ChunkEncoder<T>[]) new ChunkEncoder<?>[shardCount];
     rowCounts = new int[shardCount];
     bufferSizes = new int[shardCount];
@@ -71,10 +78,7 @@ final class ChunkBuilder<T> {
 
   /** Adds a row, and returns the size of the chunk that it completed, or 0. */
   int appendRow(T row) {
-    int shard =
-        shardColumn == null
-            ? taskShard
-            : KeyGroups.getOwnerIndex(hashValue(shardColumn, row), encoders.length);
+    int shard = shardColumn == null ? taskShard : findShard(shardColumn, row);
     ChunkEncoder<T> encoder = encoders[shard];
     if (encoder == null) {
       encoder = encoderFactory.createEncoder(schema, checkpoint);
@@ -137,6 +141,14 @@ final class ChunkBuilder<T> {
     rowCounts[shard] = 0;
     byteCount += bytes.length;
     return bytes.length;
+  }
+
+  private int findShard(Column<T> column, T row) {
+    long hash =
+        shardValueIndex < 0
+            ? hashValue(column, row)
+            : KeyGroups.hashLongKey(((ColumnValues) row).numbers[shardValueIndex]);
+    return KeyGroups.getOwnerIndex(hash, encoders.length);
   }
 
   private long hashValue(Column<T> column, T row) {

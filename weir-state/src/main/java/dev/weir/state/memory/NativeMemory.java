@@ -213,6 +213,16 @@ public final class NativeMemory {
     MemorySegment.copy(ALL, sourceAddress, ALL, targetAddress, length);
   }
 
+  /** Copies whole words between ranges that do not overlap. */
+  static void copyWords(long sourceAddress, long targetAddress, int length) {
+    if (length > MAX_WORD_COPY_BYTES) {
+      moveBytes(sourceAddress, targetAddress, length);
+      return;
+    }
+    for (int index = 0; index < length; index += Long.BYTES)
+      putLong(targetAddress + index, getLong(sourceAddress + index));
+  }
+
   static void clearBytes(long address, long length) {
     ALL.asSlice(address, length).fill((byte) 0);
   }

@@ -230,7 +230,7 @@ public final class RowArena {
   int copyRow(long sourceAddress, int rowBytes) {
     int row = allocateRow(rowBytes);
     long address = getAddress(row);
-    NativeMemory.moveBytes(
+    NativeMemory.copyWords(
         sourceAddress, address, Math.min(rowBytes, Rows.getRowBytes(sourceAddress)));
     Rows.setRowBytes(address, rowBytes);
     return row;

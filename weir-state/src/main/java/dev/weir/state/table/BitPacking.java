@@ -24,6 +24,9 @@ public final class BitPacking {
   /** With fewer entries, the description of the words outweighs the gain. */
   private static final int MIN_ENTRY_COUNT = 16;
 
+  /** So many bits fit into a word behind those of an incomplete byte. */
+  private static final int MAX_NARROW_WIDTH = Long.SIZE - Byte.SIZE;
+
   private static final byte TAG = 0;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
   private static final int MAX_HEADER_VALUE = 0xFFFF;
@@ -88,10 +91,37 @@ public final class BitPacking {
     int count = Math.ceilDiv(endOffset - startOffset, stride);
     int packedOffset = output.reserveBytes(countPackedBytes(width, count) + Long.BYTES);
     byte[] packed = output.getArray();
+    output.truncateTo(output.getLength() - Long.BYTES);
+    if (width > MAX_NARROW_WIDTH) {
+      packWideBits(bytes, startOffset, stride, endOffset, mask, packed, packedOffset);
+      return;
+    }
+    LittleEndian.putLong(packed, output.getLength() - Long.BYTES, 0); // The padding.
+    long word = 0;
+    for (int offset = startOffset, bitCount = 0; offset < endOffset; offset += stride) {
+      word |= Long.compress(LittleEndian.getLong(bytes, offset), mask) << bitCount;
+      LittleEndian.putLong(packed, packedOffset, word);
+      bitCount += width;
+      packedOffset += bitCount >>> 3;
+      word >>>= bitCount & -Byte.SIZE;
+      bitCount &= Byte.SIZE - 1;
+    }
+  }
+
+  private static void packWideBits(
+      byte[] bytes,
+      int startOffset,
+      int stride,
+      int endOffset,
+      long mask,
+      byte[] packed,
+      int firstOffset) {
+    int width = Long.bitCount(mask);
+    int packedOffset = firstOffset;
     long word = 0;
     int bitCount = 0;
-    for (int index = 0; index < count; index++) {
-      long bits = Long.compress(LittleEndian.getLong(bytes, startOffset + index * stride), mask);
+    for (int offset = startOffset; offset < endOffset; offset += stride) {
+      long bits = Long.compress(LittleEndian.getLong(bytes, offset), mask);
       word |= bits << bitCount;
       LittleEndian.putLong(packed, packedOffset, word);
       // All ones if the word is full. A branch on that would be unpredictable.
@@ -101,7 +131,6 @@ public final class BitPacking {
       bitCount = (bitCount + width) & (Long.SIZE - 1);
     }
     LittleEndian.putLong(packed, packedOffset, word);
-    output.truncateTo(output.getLength() - Long.BYTES);
   }
 
   private static int countPackedBytes(int width, int count) {
