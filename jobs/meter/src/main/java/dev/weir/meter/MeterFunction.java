@@ -133,7 +133,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
 
   /** Starts the reading's window and period, and returns false if it starts neither. */
   private boolean advanceState(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
-    MeterState state = getState();
+    MeterState state = meterState.getValueOrDefault(MeterState.INITIAL);
     if (!state.precedesReading(reading, tariff)) return false;
     // A duplicate changes no state, also if another time zone puts it into a later period.
     if (reading.computeWindowIndex() <= state.windowIndex()

@@ -63,7 +63,7 @@ public final class BitPacking {
       long firstWord = LittleEndian.getLong(bytes, entriesOffset + wordOffset);
       writeSparseWord(firstWord & ~mask & maskNewBytes(offset - wordOffset), output);
       writeSparseWord(mask, output);
-      if (mask != 0) packBits(bytes, entriesOffset + wordOffset, entryLength, length, mask, output);
+      if (mask != 0) packBits(bytes, entriesOffset + wordOffset, entryLength, entryCount, mask, output);
       if (output.getLength() - startOffset > length / 2) {
         output.truncateTo(startOffset);
         return false;
@@ -86,9 +86,9 @@ public final class BitPacking {
   }
 
   private static void packBits(
-      byte[] bytes, int startOffset, int stride, int endOffset, long mask, ByteArrayOutput output) {
+      byte[] bytes, int startOffset, int stride, int count, long mask, ByteArrayOutput output) {
     int width = Long.bitCount(mask);
-    int count = Math.ceilDiv(endOffset - startOffset, stride);
+    int endOffset = startOffset + count * stride;
     int packedOffset = output.reserveBytes(countPackedBytes(width, count) + Long.BYTES);
     byte[] packed = output.getArray();
     output.truncateTo(output.getLength() - Long.BYTES);

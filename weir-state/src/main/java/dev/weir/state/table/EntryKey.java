@@ -54,13 +54,17 @@ public final class EntryKey {
   }
 
   /**
-   * Copies an 8-byte key as one word. The CPU cannot forward the masked store of an array copy to
+   * Copies an 8-byte key, also with its time, as words. The CPU cannot forward the masked store of an array copy to
    * the loads that follow, which would then wait for all earlier stores.
    */
   private static void copyBytes(
       byte[] source, int offset, byte[] target, int targetOffset, int count) {
     if (count == Long.BYTES) {
       LittleEndian.putLong(target, targetOffset, LittleEndian.getLong(source, offset));
+    } else if (count == 2 * Long.BYTES) {
+      LittleEndian.putLong(target, targetOffset, LittleEndian.getLong(source, offset));
+      LittleEndian.putLong(
+          target, targetOffset + Long.BYTES, LittleEndian.getLong(source, offset + Long.BYTES));
     } else {
       System.arraycopy(source, offset, target, targetOffset, count);
     }
@@ -176,6 +180,9 @@ public final class EntryKey {
 
   public int compareKey(EntryKey other) {
     int order = Long.compareUnsigned(getLong(0), other.getLong(0));
+    // Many keys of timers and time maps share their time.
+    if (order == 0 && Math.min(length, other.length) >= 2 * Long.BYTES)
+      order = Long.compareUnsigned(getLong(Long.BYTES), other.getLong(Long.BYTES));
     return order != 0 ? order : compareBytes(other.bytes, 0, other.length);
   }
 

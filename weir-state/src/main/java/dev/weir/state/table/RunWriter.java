@@ -36,6 +36,10 @@ public final class RunWriter {
   private final int treeId;
   private final KeyGroupRange keyGroups;
   private final boolean isDense;
+
+  /** A dense run lists its times instead, and timers are only scanned. */
+  private final boolean hasFilter;
+
   private final int blockBytes;
   private final int tableBytes;
   private final int sectionBlockCount;
@@ -88,6 +92,7 @@ public final class RunWriter {
     this.treeId = treeId;
     this.keyGroups = keyGroups;
     this.isDense = isDense;
+    hasFilter = !isDense && treeId != Run.TIMER_TREE;
     this.tableNames = tableNames;
     this.sink = sink;
     blockBytes = isDense ? 2 * sizes.blockBytes() : sizes.blockBytes();
@@ -162,7 +167,7 @@ public final class RunWriter {
     } else {
       block.writeBytes(key.getBytes(), sharedLength, keyLength - sharedLength);
     }
-    if (!isDense) index.addFilterKey(key);
+    if (hasFilter) index.addFilterKey(key);
     previousKey.copyFrom(key);
     entryCount++;
     entryBytes += keyLength + Math.max(0, valueLength);
@@ -179,9 +184,15 @@ public final class RunWriter {
   }
 
   private int countSharedBytes(EntryKey key) {
-    if (previousKey.getLength() > 0
-        && Long.compareUnsigned(previousKey.getLong(0), key.getLong(0)) < 0)
-      return Long.numberOfLeadingZeros(previousKey.getLong(0) ^ key.getLong(0)) / Byte.SIZE;
+    // The keys usually differ in their hash, which may follow a time.
+    int wordBytes = Math.min(Math.min(previousKey.getLength(), key.getLength()), 2 * Long.BYTES);
+    for (int offset = 0; offset + Long.BYTES <= wordBytes; offset += Long.BYTES) {
+      long previousWord = previousKey.getLong(offset);
+      long word = key.getLong(offset);
+      if (Long.compareUnsigned(previousWord, word) < 0)
+        return offset + Long.numberOfLeadingZeros(previousWord ^ word) / Byte.SIZE;
+      if (previousWord != word) break;
+    }
     byte[] bytes = key.getBytes();
     byte[] previous = previousKey.getBytes();
     int count = Arrays.mismatch(previous, 0, previousKey.getLength(), bytes, 0, key.getLength());
