@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +36,11 @@ public final class WarmUpJob {
   private static final String JOB_NAME = "warm-up";
   private static final int METER_COUNT = 10_000;
   private static final int ROUND_COUNT = 30;
-  private static final long START_MILLIS = 1_800_000_000_000L;
+  private static final int IRREGULAR_RATIO = 100;
+
+  /** The last reading of a minute, so that a window's mask has its highest bit. */
+  private static final long START_MILLIS = 1_800_000_045_000L;
+
   private static final long ROUND_MILLIS = 60_000;
   private static final JobSettings SETTINGS =
       new JobSettings(/* parallelism= */ 2, /* checkpointIntervalMillis= */ 100, 1, Map.of());
@@ -108,13 +113,31 @@ public final class WarmUpJob {
     throw new TimeoutException("The job did not finish in " + TIMEOUT.toSeconds() + " s");
   }
 
+  /**
+   * The energies vary, and some readings are missing, repeated or late. A branch that only the real
+   * job takes would make the JIT discard the code, most often in the first close of its windows.
+   */
   private static void writeReadings(Path file) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
     try (Writer writer = Files.newBufferedWriter(file)) {
       writer.write("meter_id,feeder_id,timestamp,received_at,energy_milliwh\n");
       for (int round = 0; round < ROUND_COUNT; round++) {
         long millis = START_MILLIS + round * ROUND_MILLIS;
         for (int meter = 1; meter <= METER_COUNT; meter++) {
-          writer.write(meter + "," + (1 + meter / 100) + "," + millis + "," + millis + ",5\n");
+          int delayRounds = random.nextInt(IRREGULAR_RATIO) == 0 ? random.nextInt(ROUND_COUNT) : 0;
+          long timestamp = millis - delayRounds * ROUND_MILLIS;
+          int energy = random.nextInt(-1 << 14, 1 << 16) >> random.nextInt(8);
+          writer.write(
+              meter
+                  + ","
+                  + (1 + meter / 100)
+                  + ","
+                  + timestamp
+                  + ","
+                  + millis
+                  + ","
+                  + energy
+                  + "\n");
         }
       }
     }

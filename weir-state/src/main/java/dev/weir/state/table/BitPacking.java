@@ -63,7 +63,8 @@ public final class BitPacking {
       long firstWord = LittleEndian.getLong(bytes, entriesOffset + wordOffset);
       writeSparseWord(firstWord & ~mask & maskNewBytes(offset - wordOffset), output);
       writeSparseWord(mask, output);
-      if (mask != 0) packBits(bytes, entriesOffset + wordOffset, entryLength, entryCount, mask, output);
+      if (mask != 0)
+        packBits(bytes, entriesOffset + wordOffset, entryLength, entryCount, mask, output);
       if (output.getLength() - startOffset > length / 2) {
         output.truncateTo(startOffset);
         return false;

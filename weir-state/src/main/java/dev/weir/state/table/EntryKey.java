@@ -54,8 +54,8 @@ public final class EntryKey {
   }
 
   /**
-   * Copies an 8-byte key, also with its time, as words. The CPU cannot forward the masked store of an array copy to
-   * the loads that follow, which would then wait for all earlier stores.
+   * Copies an 8-byte key, also with its time, as words. The CPU cannot forward the masked store of
+   * an array copy to the loads that follow, which would then wait for all earlier stores.
    */
   private static void copyBytes(
       byte[] source, int offset, byte[] target, int targetOffset, int count) {
