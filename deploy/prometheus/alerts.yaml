@@ -22,6 +22,14 @@ groups:
         annotations:
           summary: "{{ $labels.job_name }} has input that is unpublished after three checkpoint intervals. weir status names the cause."
 
+      # The job's lag is that of its fastest sink.
+      - alert: WeirSinkBacklog
+        expr: max by (job_name, sink) (weir_sink_backlog_ratio) > 0.5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The sink {{ $labels.sink }} of {{ $labels.job_name }} has used half of --max-sink-backlog. When it is full, all output stops."
+
       - alert: WeirJobDegraded
         expr: max by (job_name) (weir_job_degraded) == 1
         for: 5m

@@ -5,6 +5,7 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
@@ -134,16 +135,25 @@ public final class Pipeline {
           }
         });
     checkEventTimes();
-    checkSinks(graph.getOutputSchemas().stream().map(OutputSchema::name).sorted().toList());
+    checkSinks(graph);
     return graph;
   }
 
-  private void checkSinks(List<String> streamNames) {
+  private void checkSinks(JobGraph graph) {
+    List<String> streamNames =
+        graph.getOutputSchemas().stream().map(OutputSchema::name).sorted().toList();
     for (String name : new TreeSet<>(sinks.sinksByStream().keySet())) {
       if (!streamNames.contains(name))
         throw new ConfigurationException(
             "A sink is given for the stream %s, but the job's streams are %s. A relative path that contains '=' must start with ./"
                 .formatted(name, streamNames));
+    }
+    Set<String> locations = new HashSet<>();
+    for (NamedSink sink : graph.listSinks(List.of())) {
+      if (!sinks.sinksByStream().isEmpty() && !locations.add(sink.sink().describeLocation()))
+        throw new ConfigurationException(
+            "Two sinks have the output %s. To share it, give their streams exactly the same location."
+                .formatted(sink.sink().describeLocation()));
     }
   }
 

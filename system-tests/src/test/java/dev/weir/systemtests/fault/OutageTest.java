@@ -1,6 +1,7 @@
 package dev.weir.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.chaos.OutputKind;
 import dev.weir.cli.chaos.cluster.ChaosCluster;
@@ -10,11 +11,15 @@ import dev.weir.cli.chaos.cluster.ProxyNetwork.Link;
 import dev.weir.cli.chaos.cluster.Servers;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.servers.PostgresServer;
 import dev.weir.servers.ServerProcess;
 import dev.weir.systemtests.fault.FaultTestCluster.MeterJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -47,6 +52,38 @@ class OutageTest extends FaultTest {
     job.generateLoad();
     fixture.startProcesses();
     job.stopAndVerify();
+  }
+
+  @Test
+  void continuesWhileAnAddedSinkIsDown() throws Exception {
+    MeterJob job = fixture.startMeterJob("added_sinks", OutputKind.KAFKA);
+    String[] outputs = {
+      "--output=billing=" + OutputKind.POSTGRESQL.getLocation(cluster, job.name),
+      "--output=usage=" + OutputKind.DIRECTORY.getLocation(cluster, job.name)
+    };
+    fixture.runClientCommand("upgrade", job.name, outputs[0], outputs[1]);
+    PostgresServer postgres = cluster.getServers().getPostgres();
+    postgres.getProcess().kill();
+
+    job.generateLoad();
+    // This is more than the job's record lists.
+    job.waitWhileActive(status -> status.sinks().get(1).backlog() > 35);
+    cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+    job.generateLoad();
+    assertThat(job.waitUntilCaughtUp().sinks().get(1).backlog()).isGreaterThan(35);
+    fixture.startProcesses();
+    job.waitWhileActive(status -> status.sinks().stream().allMatch(sink -> sink.backlog() < 2));
+    fixture.getClient().stopJob(job.name);
+
+    job.verifyOutput(outputs);
+    try (Connection connection =
+            DriverManager.getConnection(
+                postgres.getJdbcUrl(), postgres.getUser(), postgres.getPassword());
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "DELETE FROM added_sinks.billing WHERE meter_id = (SELECT min(meter_id) FROM added_sinks.billing)");
+    }
+    assertThatThrownBy(() -> job.verifyOutput(outputs)).hasMessageContaining("the sink of billing");
   }
 
   @ParameterizedTest

@@ -72,6 +72,20 @@ public final class StatusCommands {
       return table.toString();
     }
 
+    private static String describeSinks(JobStatus job) {
+      Table table = new Table("SINK", "STREAMS", "PUBLISHED", "BACKLOG", "LAG", "LOCATION");
+      for (JobStatus.SinkStatus sink : job.sinks()) {
+        table.addRow(
+            sink.name(),
+            String.join(",", sink.streams()),
+            sink.publishedCheckpoint(),
+            sink.backlog() + " of " + sink.maxBacklog(),
+            formatMillis(job.state().isActive() ? sink.lagMillis() : -1),
+            formatLine(sink.location()));
+      }
+      return table.toString().stripTrailing();
+    }
+
     private static String describeJob(JobStatus job) {
       List<String> lines = new ArrayList<>();
       lines.add(
@@ -85,6 +99,7 @@ public final class StatusCommands {
             "Headroom %s; workers needed: %d."
                 .formatted(
                     formatPercent(capacity.headroomFraction()), capacity.requiredWorkerCount()));
+      if (job.sinks().size() > 1) lines.add(describeSinks(job));
       if (!job.recoveries().isEmpty()) {
         RecoveryStatus recovery = job.recoveries().getLast();
         lines.add(
