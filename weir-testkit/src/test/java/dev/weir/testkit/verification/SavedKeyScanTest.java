@@ -2,11 +2,14 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.DataStream;
 import dev.weir.api.JobArguments;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.RowFormat;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
@@ -117,12 +120,20 @@ final class SavedKeyScanTest {
 
     private Pipeline buildPipeline(JobArguments arguments) {
       String name = arguments.getRequiredSetting("job");
-      Pipeline pipeline = new Pipeline(sinks.get(name));
-      pipeline
-          .readSource("input", sources.get(name), EventTime.fromClock(Event::time, Duration.ZERO))
-          .partitionByKey(event -> "key" + event.key(), String.class, Event.class)
-          .applyFunction("function", ScanFunction::new)
-          .writeAppends("saved", SavedRow.class);
+      boolean hasAddedSink = arguments.findSetting("added").isPresent();
+      Sinks jobSinks = new Sinks(sinks.get(name));
+      Pipeline pipeline =
+          new Pipeline(hasAddedSink ? jobSinks.withSink("keys", sinks.get("added")) : jobSinks);
+      DataStream<SavedRow> rows =
+          pipeline
+              .readSource(
+                  "input", sources.get(name), EventTime.fromClock(Event::time, Duration.ZERO))
+              .partitionByKey(event -> "key" + event.key(), String.class, Event.class)
+              .applyFunction("function", ScanFunction::new);
+      rows.writeAppends("saved", SavedRow.class);
+      if (hasAddedSink)
+        rows.writeUpserts(
+            "keys", new RowFormat<SavedRow>().withString("key", row -> "key" + row.key()), "key");
       return pipeline;
     }
 
@@ -226,6 +237,40 @@ final class SavedKeyScanTest {
       Long value = history.getValue(0);
       context.emitRecord(
           new SavedRow(Long.parseLong(context.getKey().substring(3)), value == null ? -1 : value));
+    }
+  }
+
+  @Test
+  void sendsSavedRowsOnlyToAddedSink() {
+    try (Fixture run = new Fixture(1, LARGE_MEMORY_BYTES, 64 << 20)) {
+      run.runScript(
+          _ -> {
+            SimulatedSink added = run.cluster.addSink(new SimulatedSink.Settings(1, false, 1));
+            added.setLocation("the added output");
+            run.sinks.put("added", added);
+            JobDefinition definition =
+                new JobDefinition(
+                    "scan", null, Map.of("job", "parent", "added", "true"), "/", Map.of());
+            run.sendCommand(
+                control ->
+                    control.submitJob(
+                        new JobSubmission(
+                            "parent",
+                            definition,
+                            new JobSettings(3, 1000, 1, Map.of()),
+                            true,
+                            null)));
+            run.waitUntil(() -> !added.getPublications().isEmpty());
+            assertThat(run.isComplete("added")).isFalse();
+            run.cluster.crashNode("worker1", Duration.ofSeconds(1).toNanos());
+            run.waitUntil(() -> run.isComplete("added"));
+
+            assertThat(CountingCluster.readRows(added, "keys"))
+                .hasSize(KEY_COUNT)
+                .doesNotHaveDuplicates();
+            assertThat(run.listSavedRows("parent")).isEmpty();
+            assertThat(run.getPublications("parent")).allMatch(each -> each.commit().isComplete());
+          });
     }
   }
 
