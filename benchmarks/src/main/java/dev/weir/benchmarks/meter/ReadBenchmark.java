@@ -44,8 +44,15 @@ final class ReadBenchmark extends PacedScenario {
       names = "--duration",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "The length of each phase, and of the warm-up. Default: 30s.")
+      description = "The length of each phase. Default: 30s.")
   Duration duration = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The reads before each phase. Default: 15s.")
+  Duration warmup = Duration.ofSeconds(15);
 
   @Option(
       names = "--aged-windows",
@@ -106,12 +113,18 @@ final class ReadBenchmark extends PacedScenario {
               checker);
       FutureTask<Long> load =
           startLoad(
-              workload, 0, duration.multipliedBy(parsedPhases.size() + 1).plusSeconds(2), input);
+              workload,
+              0,
+              duration.plus(warmup).plusSeconds(1).multipliedBy(parsedPhases.size()),
+              input);
       try (LagMonitor monitor =
           new LagMonitor(input, OutputReader.openOutput(output.toString(), null))) {
-        var _ = runPhase(new Phase(rate / 20, 8), target, cluster, monitor);
         List<String> results = new ArrayList<>();
-        for (Phase phase : parsedPhases) results.add(runPhase(phase, target, cluster, monitor));
+        for (Phase phase : parsedPhases) {
+          // Another kind of read makes the JIT compile the path again.
+          System.out.println("Warm-up: " + runPhase(phase, warmup, target, cluster, monitor));
+          results.add(runPhase(phase, duration, target, cluster, monitor));
+        }
         load.get();
         for (double lag = 1; lag > 0; lag = monitor.takeSample().lagSeconds()) {
           if (lag > CATCH_UP_TIMEOUT.toSeconds())
@@ -128,26 +141,30 @@ final class ReadBenchmark extends PacedScenario {
 
   /** Returns the figures of the phase as JSON. */
   private String runPhase(
-      Phase phase, ReadLoad.Target target, EngineCluster cluster, LagMonitor monitor)
+      Phase phase,
+      Duration length,
+      ReadLoad.Target target,
+      EngineCluster cluster,
+      LagMonitor monitor)
       throws Exception {
     Report report =
         new Report()
             .addValue("read_rate", phase.readRate())
             .addValue("windows", phase.windowCount());
-    ReadLoad reads = new ReadLoad(target, phase.readRate(), phase.windowCount(), duration);
+    ReadLoad reads = new ReadLoad(target, phase.readRate(), phase.windowCount(), length);
     CpuSample startCpu = CpuSample.readSample(cluster.listProcesses());
     reads.startReads();
     List<LagMonitor.Sample> samples = new ArrayList<>();
-    for (long endNanos = System.nanoTime() + duration.toNanos(); System.nanoTime() - endNanos < 0; )
+    for (long endNanos = System.nanoTime() + length.toNanos(); System.nanoTime() - endNanos < 0; )
       samples.add(monitor.takeSample());
     reads.finishReads(report);
-    double cpuSeconds =
-        CpuSample.readSample(cluster.listProcesses()).subtractSample(startCpu).getSeconds();
+    CpuSample cpu = CpuSample.readSample(cluster.listProcesses()).subtractSample(startCpu);
     LagMonitor.Summary lag = LagMonitor.Summary.fromSamples(samples);
     return report
         .addValue("lag_p50", lag.p50())
         .addValue("lag_max", lag.max())
-        .addValue("engine_cores", cpuSeconds / (double) duration.toSeconds())
+        .addValue("engine_cores", cpu.getSeconds() / (double) length.toSeconds())
+        .addValue("kernel_cores", cpu.kernelSeconds() / (double) length.toSeconds())
         .formatJson();
   }
 }

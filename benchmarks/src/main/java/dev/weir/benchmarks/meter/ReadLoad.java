@@ -29,8 +29,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class ReadLoad {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int THREAD_COUNT = 48;
-  private static final int CHECKED_READ_PERIOD = 500;
+  private static final int THREADS_PER_WORKER = 16;
+  private static final int CHECKED_READ_PERIOD = 499;
   private static final int OK = 200;
 
   /** A tenth of the reads goes to this many meters. */
@@ -48,7 +48,6 @@ final class ReadLoad {
   private final String pathPrefix;
   private final int[] latencyMicros;
   private final Map<Integer, LongAdder> countsByStatus = new ConcurrentSkipListMap<>();
-  private final AtomicInteger startedCount = new AtomicInteger();
   private final List<FutureTask<Boolean>> threads = new ArrayList<>();
 
   /** Each read has the {@code windowCount} windows up to the first live one; 0 means no range. */
@@ -67,27 +66,41 @@ final class ReadLoad {
 
   void startReads() {
     long startNanos = System.nanoTime();
-    for (int index = 0; index < THREAD_COUNT && rate > 0; index++) {
-      SplittableRandom random = new SplittableRandom(startNanos + index);
-      threads.add(new FutureTask<>(() -> sendReads(startNanos, random)));
-      Thread.ofPlatform().daemon().name("reads").start(threads.getLast());
+    List<String> workerUrls = target.routes().workerUrls();
+    for (int worker = 0; worker < workerUrls.size() && rate > 0; worker++) {
+      String url = workerUrls.get(worker);
+      AtomicInteger nextIndex = new AtomicInteger(worker);
+      for (int count = 0; count < THREADS_PER_WORKER; count++) {
+        SplittableRandom random = new SplittableRandom(startNanos + threads.size());
+        threads.add(new FutureTask<>(() -> sendReads(url, nextIndex, startNanos, random)));
+        Thread.ofPlatform().daemon().name("reads").start(threads.getLast());
+      }
     }
   }
 
-  private boolean sendReads(long startNanos, SplittableRandom random) throws IOException {
+  private long drawMeterId(String workerUrl, SplittableRandom random) {
     Fleet fleet = target.fleet();
+    while (true) {
+      long meterId =
+          fleet.computeMeterId(
+              random.nextInt(random.nextInt(10) == 0 ? HOT_METER_COUNT : fleet.meterCount()));
+      if (target.routes().findWorkerUrl(KeyGroups.hashLongKey(meterId)).equals(workerUrl))
+        return meterId;
+    }
+  }
+
+  /** Each worker has its own threads, so that its pause delays no read of another. */
+  private boolean sendReads(
+      String workerUrl, AtomicInteger nextIndex, long startNanos, SplittableRandom random)
+      throws IOException {
+    int workerCount = target.routes().workerUrls().size();
     try (ReadConnections connections = new ReadConnections(target.token())) {
-      for (int index; (index = startedCount.getAndIncrement()) < latencyMicros.length; ) {
+      for (int index; (index = nextIndex.getAndAdd(workerCount)) < latencyMicros.length; ) {
         long dueNanos = startNanos + index * Duration.ofSeconds(1).toNanos() / rate;
-        long meterId =
-            fleet.computeMeterId(
-                random.nextInt(random.nextInt(10) == 0 ? HOT_METER_COUNT : fleet.meterCount()));
+        long meterId = drawMeterId(workerUrl, random);
         while (dueNanos - System.nanoTime() > 0)
           LockSupport.parkNanos(dueNanos - System.nanoTime());
-        int status =
-            connections.sendRequest(
-                target.routes().findWorkerUrl(KeyGroups.hashLongKey(meterId)),
-                pathPrefix + meterId);
+        int status = connections.sendRequest(workerUrl, pathPrefix + meterId);
         latencyMicros[index] = (int) ((System.nanoTime() - dueNanos) / 1000);
         LongAdder count = countsByStatus.computeIfAbsent(status, _ -> new LongAdder());
         if (status != OK && count.sum() == 0)

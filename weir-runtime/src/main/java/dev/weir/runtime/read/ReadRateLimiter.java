@@ -13,7 +13,7 @@ final class ReadRateLimiter {
   private static final long BURST_NANOS = Duration.ofMillis(250).toNanos();
 
   /** The local lookups that cost as much processor time as a read with one. */
-  private static final int BLOCK_LOOKUPS_PER_READ = 8;
+  private static final int BLOCK_LOOKUPS_PER_READ = 6;
 
   private static final int READS_PER_REMOTE_LOOKUP = 4;
 
