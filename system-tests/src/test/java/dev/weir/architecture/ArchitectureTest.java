@@ -34,7 +34,7 @@ class ArchitectureTest {
       expandPackages(
           "runtime.coordinator runtime.worker runtime.task runtime.exchange runtime.publish"
               + " runtime.checkpoint runtime.protocol runtime.spill runtime.collection runtime.operator runtime.staging"
-              + " runtime.restore runtime.migration");
+              + " runtime.restore runtime.migration runtime.read");
 
   private static final Set<String> NONDETERMINISTIC_METHODS =
       Set.of(
@@ -49,7 +49,8 @@ class ArchitectureTest {
   @CsvSource({
     "api, api",
     "state, state api",
-    "runtime, runtime state api",
+    "client, client state api",
+    "runtime, runtime client.internal state api",
     "connectors, connectors api",
     "meter, meter api",
     "iceberg, iceberg connectors api",

@@ -151,7 +151,7 @@ public final class ApiServer implements AutoCloseable {
     if (!isViewer && !tokens.isReader(authorization)) {
       context.header("WWW-Authenticate", "Bearer");
       throw new HttpResponseException(
-          HttpStatus.UNAUTHORIZED.getCode(), ApiTokens.UNKNOWN_TOKEN_MESSAGE);
+          HttpStatus.UNAUTHORIZED.getCode(), ReadServer.UNKNOWN_TOKEN_MESSAGE);
     }
     if (!context.routeRoles().contains(isViewer ? Access.VIEWER : Access.READER)) {
       throw new HttpResponseException(

@@ -13,9 +13,6 @@ import java.util.HexFormat;
  * Neither reveals another token.
  */
 public final class ApiTokens {
-  static final String UNKNOWN_TOKEN_MESSAGE =
-      "The bearer token is missing or belongs to another cluster";
-
   private final String operatorToken;
   private final String viewerToken;
   private final String readToken;

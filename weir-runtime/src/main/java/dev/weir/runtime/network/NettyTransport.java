@@ -285,11 +285,11 @@ public final class NettyTransport implements Transport {
   }
 
   /** Returns the type of listening socket for the result of {@link #createEventLoops}. */
-  public static Class<? extends ServerChannel> getServerChannelClass() {
+  static Class<? extends ServerChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
 
-  public static EventLoopGroup createEventLoops(int threadCount, String name) {
+  static EventLoopGroup createEventLoops(int threadCount, String name) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, true),

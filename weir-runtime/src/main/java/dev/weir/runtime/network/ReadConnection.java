@@ -1,7 +1,6 @@
-package dev.weir.cli.http;
+package dev.weir.runtime.network;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.read.ReadCall;
 import dev.weir.runtime.read.ReadResult;
 import dev.weir.runtime.read.ReadService;
@@ -25,11 +24,12 @@ import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers the requests of one connection to a {@link ReadServer}, one at a time and in order.
+ * Answers the requests of one connection to a {@link NettyReadServer}, one at a time and in order.
  *
  * <p>Invariant: no request starts while the previous response is pending or the peer does not read,
  * so a connection holds at most one answer beyond the socket's buffer.
@@ -41,13 +41,13 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_COUNT = 64;
 
   private final ReadService service;
-  private final ApiTokens tokens;
+  private final Function<String, NettyReadServer.Access> accessCheck;
   private final Queue<HttpRequest> requests = new ArrayDeque<>();
   private boolean isResponsePending;
 
-  ReadConnection(ReadService service, ApiTokens tokens) {
+  ReadConnection(ReadService service, Function<String, NettyReadServer.Access> accessCheck) {
     this.service = service;
-    this.tokens = tokens;
+    this.accessCheck = accessCheck;
   }
 
   @Override
@@ -111,11 +111,11 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (request.decoderResult().isFailure())
       return refuseRequest(HttpResponseStatus.BAD_REQUEST, "The request is malformed or too long");
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    if (!tokens.isReader(authorization) && !tokens.isOperator(authorization)) {
-      return tokens.isViewer(authorization)
-          ? refuseRequest(HttpResponseStatus.FORBIDDEN, "A read of state needs the read token")
-          : refuseRequest(HttpResponseStatus.UNAUTHORIZED, ApiTokens.UNKNOWN_TOKEN_MESSAGE);
-    }
+    NettyReadServer.Access access = accessCheck.apply(authorization);
+    if (access == NettyReadServer.Access.OTHER_TOKEN)
+      return refuseRequest(HttpResponseStatus.FORBIDDEN, "A read of state needs the read token");
+    if (access != NettyReadServer.Access.GRANTED)
+      return refuseRequest(HttpResponseStatus.UNAUTHORIZED, NettyReadServer.UNKNOWN_TOKEN_MESSAGE);
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD))
       return refuseRequest(HttpResponseStatus.METHOD_NOT_ALLOWED, "A read of state is a GET");
     ReadTarget target;
@@ -165,7 +165,7 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static FullHttpResponse createError(HttpResponseStatus status, String message) {
     FullHttpResponse response =
-        createResponse(status, ApiJson.formatJson(Map.of("error", message)).getBytes(UTF_8));
+        createResponse(status, RecordJson.encodeRecord(Map.of("error", message)));
     if (status.equals(HttpResponseStatus.UNAUTHORIZED))
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     return response;

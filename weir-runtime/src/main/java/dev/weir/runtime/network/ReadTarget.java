@@ -1,4 +1,4 @@
-package dev.weir.cli.http;
+package dev.weir.runtime.network;
 
 import dev.weir.api.read.TimeRange;
 import dev.weir.runtime.read.ReadCall;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The path and the query of a read. An invalid part is an {@link IllegalArgumentException}. */
 final class ReadTarget {
   private static final Pattern PATH_PATTERN =
-      Pattern.compile(ApiRoutes.PREFIX + "/jobs/([^/]{1,256})/reads/([^/]{1,256})");
+      Pattern.compile("/api/v1/jobs/([^/]{1,256})/reads/([^/]{1,256})");
   private static final Set<String> PARAMETER_NAMES =
       Set.of("key", "from", "to", "min_checkpoint", "job_id");
   private static final int MAX_PARAMETER_COUNT = 16;
