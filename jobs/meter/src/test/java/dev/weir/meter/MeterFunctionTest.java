@@ -104,7 +104,7 @@ class MeterFunctionTest {
 
     task.processReading(START + 15_000, START + Intervals.MINUTE_MILLIS);
     task.processReading(START + 15_000, START + Intervals.MINUTE_MILLIS);
-    assertThat(task.events).containsExactly("reading_left_out_of_alarms");
+    assertThat(task.events).containsExactly("reading_left_out_of_alarms", "rejected_duplicate");
   }
 
   @Property(tries = 200, seed = "1")
