@@ -42,4 +42,20 @@ A request is repeated on another worker after 2 s, or after a loss or a failure,
 
 The collector read the roots of a retained checkpoint in sequence, and those of all savepoints again whenever one was released. It now reads 32 at a time, and counts references.
 
+## Results
+
+2.0 GiB of meter state, 15 s after its start from an import, at 3,000 events/s on two workers. MinIO answered after 20 ms. The two commits ran alternately on a machine with a load of 41 to 83 on 32 cores.
+The times include the command's start, which `weir jobs` put at 1.1 to 1.7 s.
+
+| Command, s | Through the leader (`7f6847ca`) | On the workers (`f1bdc17e`) |
+| --- | --- | --- |
+| First savepoint | 5.9, 4.9, 6.4 | 1.8, 1.8, 2.1 |
+| Second savepoint | 5.6, 4.6, 6.0 | 1.5, 1.8, 1.9 |
+| Upgrade | 7.9, 6.6, 8.1 | 3.1, 3.7, 3.8 |
+| Stop | 5.0, 5.3, 5.9 | 1.4, 2.0, 2.1 |
+| The leader's peak RSS, MB | 866, 1,270, 956 | 313, 329, 336 |
+
+At 440,000 objects, the listing above would add about 13 s. A resume still lists the job once in sequence, to find a later manifest.
+A wrong guess: only a job that had ended seemed to lack workers, but `weir run --upgrade` stopped a halted job before it had started its worker.
+
 **Tests.** `IncrementalVerificationTest`, and the odd seeds of the simulator. `SavedStateTest` has its previous damage cases; its delays now apply to the worker.

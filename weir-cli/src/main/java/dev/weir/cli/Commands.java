@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.cli.chaos.ChaosCommand;
 import dev.weir.cli.client.BackupCommand;
 import dev.weir.cli.client.ControlCommands;
+import dev.weir.cli.client.ScheduleCommand;
 import dev.weir.cli.client.StatusCommands;
 import dev.weir.cli.client.SubmitCommands;
 import dev.weir.cli.cluster.ClusterCommand;
@@ -35,6 +36,7 @@ final class Commands {
     commands.put("checkpoints", StatusCommands.Checkpoints.class);
     commands.put("dashboard", StatusCommands.Dashboard.class);
     commands.put("savepoint", ControlCommands.Savepoint.class);
+    commands.put("schedule", ScheduleCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("restore", SubmitCommands.Restore.class);
     commands.put("stop", ControlCommands.Stop.class);

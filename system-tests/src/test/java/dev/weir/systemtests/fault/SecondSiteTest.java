@@ -38,6 +38,10 @@ class SecondSiteTest extends FaultTest {
     MeterJob job = fixture.startMeterJob("billing", OutputKind.DIRECTORY, "--jar=" + jar);
     Files.delete(jar);
     backUpThroughLossOfAllNodes(job, store);
+    fixture.runClientCommand(
+        "schedule", job.name, "--every=1h", "--keep=2", "--backup-to=" + store);
+    FaultTestCluster.waitUntil(
+        () -> fixture.getClient().getSchedule(job.name), state -> state.backupCheckpoint() > 0);
     job.generateLoad();
     job.stopAndVerify();
     Map<String, String> expectedBills = readBills(job.output);

@@ -54,9 +54,10 @@ public final class BackupCommand extends ControlCommands.JobCommand {
 
   private BackupRequest createRequest() {
     return new BackupRequest(
-        location.contains("://") ? location : Path.of(location).toAbsolutePath().toString(),
-        Objects.requireNonNullElse(name, jobName),
-        savepoint,
-        keptCount);
+        resolveLocation(location), Objects.requireNonNullElse(name, jobName), savepoint, keptCount);
+  }
+
+  static String resolveLocation(String location) {
+    return location.contains("://") ? location : Path.of(location).toAbsolutePath().toString();
   }
 }

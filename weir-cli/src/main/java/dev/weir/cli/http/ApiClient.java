@@ -11,11 +11,13 @@ import dev.weir.cli.http.ApiMessages.Rescale;
 import dev.weir.cli.http.ApiMessages.Savepoint;
 import dev.weir.cli.job.JobJar;
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -117,6 +119,17 @@ public final class ApiClient implements AutoCloseable {
       // An attempt before a failover may have deleted it.
       if (!existed || exception.getExitCode() != ExitCode.NOT_FOUND) throw exception;
     }
+  }
+
+  public ScheduledSavepoints getSchedule(String jobName) {
+    return getResource(getJobPath(jobName) + "/schedule", ScheduledSavepoints.class);
+  }
+
+  /** A null {@code schedule} ends it. */
+  public void setSchedule(String jobName, @Nullable SavepointSchedule schedule) {
+    String path = getJobPath(jobName) + "/schedule";
+    if (schedule == null) leader.sendRequest("DELETE", path, NO_BODY);
+    else leader.sendRequest("PUT", path, encodeJson(schedule));
   }
 
   /** A repetition after a failover continues the copy. */

@@ -30,6 +30,7 @@ import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestTag;
+import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -146,6 +147,17 @@ public final class ApiRoutes {
     routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
+    addReadRoute(
+        routes, job + "/schedule", respondWith(c -> getControl().getSchedule(getJobName(c))));
+    routes.put(
+        job + "/schedule",
+        c ->
+            respondToJson(
+                c,
+                SavepointSchedule.class,
+                schedule -> getControl().setSchedule(getJobName(c), schedule)));
+    routes.delete(
+        job + "/schedule", respondWith(c -> getControl().setSchedule(getJobName(c), null)));
     routes.post(
         job + "/backups",
         c ->

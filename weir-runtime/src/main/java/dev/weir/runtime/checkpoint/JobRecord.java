@@ -45,7 +45,8 @@ public record JobRecord(
     @Nullable Origin origin,
     RequestLog requests,
     long submissionNumber,
-    boolean isDeleted) {
+    boolean isDeleted,
+    ScheduledSavepoints scheduled) {
   /** A record with a pending spec has two configurations, which may fit only when compressed. */
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
@@ -95,6 +96,10 @@ public record JobRecord(
   /** The checkpoint of another job from which this one has started. */
   public record Origin(String jobId, long checkpoint, boolean isInputReplaced) {}
 
+  public JobRecord {
+    scheduled = Objects.requireNonNullElse(scheduled, ScheduledSavepoints.NONE);
+  }
+
   public static JobRecord createEmpty(String name, String id, long term) {
     return new JobRecord(
         name,
@@ -110,7 +115,8 @@ public record JobRecord(
         null,
         RequestLog.EMPTY,
         0,
-        false);
+        false,
+        ScheduledSavepoints.NONE);
   }
 
   public static String getKey(String jobName) {
@@ -271,6 +277,10 @@ public record JobRecord(
     return copyRecord(copy -> copy.submissionNumber = newSubmissionNumber);
   }
 
+  public JobRecord withScheduled(ScheduledSavepoints newScheduled) {
+    return copyRecord(copy -> copy.scheduled = newScheduled);
+  }
+
   public JobRecord withGoal(Goal newGoal) {
     return copyRecord(copy -> copy.goal = newGoal);
   }
@@ -300,6 +310,7 @@ public record JobRecord(
     RequestLog requests = requests();
     long submissionNumber = submissionNumber();
     boolean isDeleted = isDeleted();
+    ScheduledSavepoints scheduled = scheduled();
 
     JobRecord buildRecord() {
       return new JobRecord(
@@ -316,7 +327,8 @@ public record JobRecord(
           origin,
           requests,
           submissionNumber,
-          isDeleted);
+          isDeleted,
+          scheduled);
     }
   }
 }

@@ -1,8 +1,10 @@
 package dev.weir.runtime.control;
 
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}.
@@ -45,6 +47,11 @@ public interface ClusterControl {
   CompletableFuture<Long> createSavepoint(String jobName);
 
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
+
+  /** Replaces the job's schedule, or ends it if {@code schedule} is null. */
+  CompletableFuture<Void> setSchedule(String jobName, @Nullable SavepointSchedule schedule);
+
+  CompletableFuture<ScheduledSavepoints> getSchedule(String jobName);
 
   /** Completes when another store has all that a new cluster needs to continue the job. */
   CompletableFuture<BackupResult> createBackup(String jobName, BackupRequest request);

@@ -42,6 +42,10 @@ final class CommandRouter {
 
   void handleTick() {
     startPoints.releaseUnusedShares(this::isSubmitted);
+    for (JobController job : jobs.listJobs()) {
+      String name = job.getContext().getRecord().name();
+      job.getSavepointScheduler().handleTick(checkpoint -> deleteSavepoint(name, checkpoint));
+    }
   }
 
   private boolean isSubmitted(String name) {

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.client.internal.ReadRoutes;
+import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
@@ -11,6 +12,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
+import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.job.JobCommands;
 import dev.weir.runtime.coordinator.job.JobSavepoints;
@@ -294,6 +296,20 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   @Override
   public CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
     return runCommand(commands -> commands.deleteSavepoint(jobName, checkpoint));
+  }
+
+  @Override
+  public CompletableFuture<Void> setSchedule(String jobName, @Nullable SavepointSchedule schedule) {
+    return runOnLeader(
+        current -> current.getJobs().getJob(jobName).getSavepointScheduler().setSchedule(schedule));
+  }
+
+  @Override
+  public CompletableFuture<ScheduledSavepoints> getSchedule(String jobName) {
+    return runOnLeader(
+        current ->
+            CompletableFuture.completedFuture(
+                current.getJobs().getJob(jobName).getContext().getRecord().scheduled()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,9 +9,12 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -122,6 +126,21 @@ final class MirrorPositionsTest {
 
     assertThat(original.createUnboundedSource("direct").translatePositions(saved, List.of("")))
         .isEqualTo(saved);
+  }
+
+  @Test
+  void keepsTheFormatOfStoredFingerprints() throws Exception {
+    appendEntries(original.createTopic(1), List.of(new Entry(START_MILLIS, "x")));
+    ByteBuffer record = ByteBuffer.allocate(20).putLong(START_MILLIS).putInt(3).putInt(1);
+    byte[] digest =
+        MessageDigest.getInstance("SHA-256").digest(record.put("keyx".getBytes(UTF_8)).array());
+
+    assertThat(
+            original
+                .createUnboundedSource("direct")
+                .fingerprintPositions(List.of(findStart(original, "latest"))))
+        .containsExactly(
+            "kafkarecords1 " + START_MILLIS + " 1 " + HexFormat.of().formatHex(digest));
   }
 
   private long translateOffset(long offset) throws IOException {

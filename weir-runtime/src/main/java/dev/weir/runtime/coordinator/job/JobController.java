@@ -92,6 +92,7 @@ public final class JobController implements AttemptListener {
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final JobBackups backups;
+  private final SavepointScheduler savepointScheduler;
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
   private final JobMonitor monitor;
@@ -136,6 +137,7 @@ public final class JobController implements AttemptListener {
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
     backups = new JobBackups(this);
+    savepointScheduler = new SavepointScheduler(this);
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor, placements);
@@ -180,6 +182,10 @@ public final class JobController implements AttemptListener {
 
   SavepointVerifier getVerifier() {
     return verifier;
+  }
+
+  public SavepointScheduler getSavepointScheduler() {
+    return savepointScheduler;
   }
 
   public JobBackups getBackups() {
@@ -690,7 +696,8 @@ public final class JobController implements AttemptListener {
   /** Returns the status of a job that has a configuration. */
   public JobStatus buildStatus(Optional<String> metadataOutage) {
     JobStatusBuilder builder =
-        new JobStatusBuilder(job, getAttempt().orElse(null), collector, monitor);
+        new JobStatusBuilder(
+            job, getAttempt().orElse(null), collector, savepointScheduler.findFailure(), monitor);
     if (phase instanceof Preparing(var preparation))
       return builder.buildStatus(JobState.WAITING, Optional.of(preparation.describeWait()));
     if (!isActive()) {

@@ -5,6 +5,7 @@ import static dev.weir.runtime.control.RequestException.createRefusal;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -26,8 +27,14 @@ public final class JobSavepoints {
   private final JobController controller;
   private final JobContext job;
   private final String jobId;
+  private final boolean isScheduled;
 
   public JobSavepoints(JobController controller) {
+    this(controller, /* isScheduled= */ false);
+  }
+
+  JobSavepoints(JobController controller, boolean isScheduled) {
+    this.isScheduled = isScheduled;
     this.controller = controller;
     job = controller.getContext();
     jobId = job.getRecord().id();
@@ -92,8 +99,17 @@ public final class JobSavepoints {
             record ->
                 transition
                     .apply(JobCommands.checkNotDeleted(record, jobId), savepoint.checkpoint())
-                    .withCheckpoints(record.checkpoints().withSavepoint(savepoint)))
+                    .withCheckpoints(record.checkpoints().withSavepoint(savepoint))
+                    .withScheduled(recordOwner(record, savepoint.checkpoint())))
         .thenApply(_ -> savepoint.checkpoint());
+  }
+
+  /** Requests can share a checkpoint, and the schedule must not delete an operator's savepoint. */
+  private ScheduledSavepoints recordOwner(JobRecord record, long checkpoint) {
+    if (!isScheduled) return record.scheduled().withoutSavepoint(checkpoint);
+    return record.checkpoints().findSavepoint(checkpoint).isPresent()
+        ? record.scheduled()
+        : record.scheduled().withSavepoint(checkpoint);
   }
 
   private static JobRecord checkLimits(JobRecord record) {
@@ -114,8 +130,8 @@ public final class JobSavepoints {
                     .updateRecord(
                         record ->
                             JobCommands.checkNotDeleted(record, jobId)
-                                .withCheckpoints(
-                                    record.checkpoints().withoutSavepoint(checkpoint))));
+                                .withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint))
+                                .withScheduled(record.scheduled().withoutSavepoint(checkpoint))));
   }
 
   /** Precedes the removal of {@code savepoints} from the record. */

@@ -30,6 +30,7 @@ public record JobStatusBuilder(
     JobContext job,
     @Nullable AttemptController attempt,
     GarbageCollector collector,
+    Optional<String> scheduleFailure,
     JobMonitor monitor) {
   private static final long SLOW_PHASE_MILLIS = 5000;
   private static final long RECOVERY_WINDOW_MILLIS = 60_000;
@@ -187,6 +188,7 @@ public record JobStatusBuilder(
         .or(() -> findHighLag(current, lagMillis))
         .or(monitor.getInput()::findLaggingPartition)
         .or(collector::findWarning)
+        .or(() -> scheduleFailure)
         .or(this::findRepeatedRecovery)
         .or(
             () ->
