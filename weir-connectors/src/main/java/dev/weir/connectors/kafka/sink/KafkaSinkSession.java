@@ -153,7 +153,7 @@ final class KafkaSinkSession implements SinkSession {
       SessionContext context)
       throws IOException {
     return switch (settings.writerType()) {
-      case DIRECT -> new DirectWriter(settings, coordinator, topics, sizeLimit);
+      case DIRECT -> new DirectWriter(settings, client, coordinator, topics, sizeLimit);
       case PRODUCER ->
           new ProducerWriter(settings, client, coordinator, topics, timeoutFactor, context);
     };

@@ -21,9 +21,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -63,6 +65,7 @@ public final class RequestProxy implements AutoCloseable {
   private volatile int maxResponseBytes = Integer.MAX_VALUE;
   private volatile boolean isDiscardingRequests;
   private volatile Consumer<AbstractResponse> coordinatorEditor;
+  private volatile Predicate<ProduceRequest> refusalFilter;
 
   public RequestProxy() throws IOException {}
 
@@ -132,6 +135,14 @@ public final class RequestProxy implements AutoCloseable {
     produceObserver = observer;
   }
 
+  /**
+   * Answers the produce requests that {@code filter} accepts as a leader does when another writer
+   * has displaced their verification. Null ends that.
+   */
+  void setRefusalFilter(Predicate<ProduceRequest> filter) {
+    refusalFilter = filter;
+  }
+
   /** Spreads each large request and response over {@code duration}, as a slow link does. */
   public void setLargeFrameDuration(Duration duration) throws IOException {
     server.setReceiveBufferSize(16 << 10); // A large buffer would acknowledge a request at once.
@@ -181,7 +192,10 @@ public final class RequestProxy implements AutoCloseable {
           applyRule(rule, request, client);
           return;
         }
-        if (!isDiscardingRequests) {
+        byte[] refusal = createRefusal(ByteBuffer.wrap(request));
+        if (refusal != null) {
+          writeFrame(client, refusal);
+        } else if (!isDiscardingRequests) {
           if (request.length > maxRequestBytes) return;
           writeFrame(broker, request);
           byte[] response = editResponse(request, readFrame(broker));
@@ -202,6 +216,18 @@ public final class RequestProxy implements AutoCloseable {
       observer.accept(ProduceRequest.parse(new ByteBufferAccessor(request), header.apiVersion()));
   }
 
+  private byte[] createRefusal(ByteBuffer request) {
+    Predicate<ProduceRequest> filter = refusalFilter;
+    if (filter == null) return null;
+    RequestHeader header = RequestHeader.parse(request);
+    if (header.apiKey() != ApiKeys.PRODUCE) return null;
+    var produce = ProduceRequest.parse(new ByteBufferAccessor(request), header.apiVersion());
+    return filter.test(produce)
+        ? serializeResponse(
+            header, produce.getErrorResponse(Errors.NOT_ENOUGH_REPLICAS.exception()))
+        : null;
+  }
+
   private byte[] editResponse(byte[] request, byte[] response) {
     Consumer<AbstractResponse> editor = coordinatorEditor;
     if (editor == null) return response;
@@ -209,6 +235,10 @@ public final class RequestProxy implements AutoCloseable {
     if (header.apiKey() != ApiKeys.FIND_COORDINATOR) return response;
     AbstractResponse body = AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);
     editor.accept(body);
+    return serializeResponse(header, body);
+  }
+
+  private static byte[] serializeResponse(RequestHeader header, AbstractResponse body) {
     ResponseHeader responseHeader = header.toResponseHeader();
     return Utils.toArray(
         RequestUtils.serialize(

@@ -44,7 +44,6 @@ public final class RetryingClient implements AutoCloseable {
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(25);
   private static final Duration ROUTE_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final int QUICK_ATTEMPT_COUNT = 4;
   private static final long MAX_BACKOFF_MILLIS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(RetryingClient.class);
   private static final Duration SLOW_RESPONSE_TIME = Duration.ofMillis(400);
@@ -93,20 +92,17 @@ public final class RetryingClient implements AutoCloseable {
         return attempt.executeAttempt();
       } catch (InterruptedIOException exception) {
         throw exception;
-      } catch (ConcurrentTransactionsException exception) {
+      } catch (ConcurrentTransactionsException | NotEnoughReplicasException exception) {
         failure = exception;
-        // A transaction is completing, unless the broker is deposed and never gets its marker.
+        // A transaction is completing, or another of its writers has displaced this one's
+        // verification at the leader. Only a deposed broker keeps answering so.
         if (System.nanoTime() - routeCheckNanos > ROUTE_CHECK_INTERVAL.toNanos()) {
           routeCheckNanos = System.nanoTime();
           forgetRoutes();
         }
       } catch (IOException | RetriableException exception) {
         failure = exception;
-        // A leader also answers this if two writers of a transaction need its verification at once.
-        if (!(exception instanceof NotEnoughReplicasException
-            && attemptCount < QUICK_ATTEMPT_COUNT)) {
-          forgetRoutes();
-        }
+        forgetRoutes();
       } catch (KafkaException exception) {
         throw KafkaErrors.translateFailure(action, exception);
       }
@@ -132,6 +128,16 @@ public final class RetryingClient implements AutoCloseable {
   public void forgetRoutes() {
     leadersByPartition.clear();
     coordinatorsByTransactionalId.clear();
+  }
+
+  /** Returns the cached leaders. It sends no request. */
+  public Map<TopicPartition, Node> getKnownLeaders() {
+    return Map.copyOf(leadersByPartition);
+  }
+
+  /** Takes the result of another client's {@link #getKnownLeaders}, until a request fails. */
+  public void addLeaders(Map<TopicPartition, Node> leaders) {
+    leadersByPartition.putAll(leaders);
   }
 
   /** Sends a request once, and throws the library's exception for any error in the response. */

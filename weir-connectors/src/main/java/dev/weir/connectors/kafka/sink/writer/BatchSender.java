@@ -4,6 +4,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
+import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import java.io.IOException;
@@ -28,7 +29,10 @@ public final class BatchSender implements AutoCloseable {
   private final BatchSizeLimit sizeLimit;
   private final ArrayDeque<RetryingClient> idleClients = new ArrayDeque<>();
   private final Set<RetryingClient> activeClients = new HashSet<>();
-  private final Set<RetryingClient> createdClients = ConcurrentHashMap.newKeySet();
+
+  /** Has all clients, each with the last transaction that it has written. */
+  private final Map<RetryingClient, ProducerIdentity> producersByClient = new ConcurrentHashMap<>();
+
   private boolean isClosed;
   private volatile Optional<String> slowServer = Optional.empty();
 
@@ -50,7 +54,7 @@ public final class BatchSender implements AutoCloseable {
 
   /** Takes no lock, because {@link #acquireClient} holds it during a login. */
   long countDeliveredBytes() {
-    return createdClients.stream()
+    return producersByClient.keySet().stream()
         .mapToLong(client -> client.getBrokerClient().countDeliveredBytes())
         .sum();
   }
@@ -65,6 +69,9 @@ public final class BatchSender implements AutoCloseable {
       TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
+      // Within a transaction, the client's own look-ups are newer than the handle.
+      if (!transaction.producer().equals(producersByClient.put(client, transaction.producer())))
+        client.addLeaders(transaction.leaders());
       ProducePipeline pipeline =
           new ProducePipeline(
               client, transaction, chunksByShard, settings.compression(), sizeLimit);
@@ -95,7 +102,6 @@ public final class BatchSender implements AutoCloseable {
             ? RetryingClient.createForWrites(settings.location(), settings.clientConfig())
             : idleClients.pop();
     activeClients.add(client);
-    createdClients.add(client);
     return client;
   }
 

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink.writer;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import java.io.IOException;
@@ -10,19 +11,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 
 /** Sends whole batches without the stock producer. Other workers can write to its transactions. */
 public final class DirectWriter implements TransactionalWriter {
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
   private final BatchSender sender;
+  private final RetryingClient client;
+  private volatile Map<TopicPartition, Node> leaders = Map.of();
 
   /** {@code coordinator} has a producer epoch that no transaction has used. */
   public DirectWriter(
       SinkSettings settings,
+      RetryingClient client,
       TransactionCoordinatorClient coordinator,
       Map<String, OutputTopic> topicsByStream,
       BatchSizeLimit sizeLimit) {
+    this.client = client;
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
     sender = new BatchSender(settings, sizeLimit);
@@ -33,6 +40,7 @@ public final class DirectWriter implements TransactionalWriter {
     TransactionHandle handle = getHandle();
     coordinator.addPartitions(
         shards.stream().map(shard -> handle.getTopic(shard).getPartition(shard.index())).toList());
+    leaders = client.getKnownLeaders();
   }
 
   @Override
@@ -82,6 +90,6 @@ public final class DirectWriter implements TransactionalWriter {
 
   private TransactionHandle getHandle() {
     return new TransactionHandle(
-        coordinator.getTransactionalId(), coordinator.getProducer(), topicsByStream);
+        coordinator.getTransactionalId(), coordinator.getProducer(), topicsByStream, leaders);
   }
 }

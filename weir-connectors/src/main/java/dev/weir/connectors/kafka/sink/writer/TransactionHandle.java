@@ -7,13 +7,25 @@ import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 
-/** All that a worker needs to write shards of an open transaction. It holds no secret. */
+/**
+ * All that a worker needs to write shards of an open transaction. It holds no secret.
+ *
+ * @param leaders those that the session knew at the transaction's begin, so that the writers need
+ *     not ask all brokers
+ */
 public record TransactionHandle(
-    String transactionalId, ProducerIdentity producer, Map<String, OutputTopic> topicsByStream) {
-  private static final int VERSION = 2;
+    String transactionalId,
+    ProducerIdentity producer,
+    Map<String, OutputTopic> topicsByStream,
+    Map<TopicPartition, Node> leaders) {
+  private static final int VERSION = 3;
 
   byte[] encodeHandle() {
     ByteArrayOutput output = new ByteArrayOutput(256);
@@ -30,7 +42,35 @@ public record TransactionHandle(
           output.writeInt(topic.maxMessageBytes());
           output.writeInt(topic.isRecompressed() ? 1 : 0);
         });
+    writeLeaders(output);
     return output.toByteArray();
+  }
+
+  private void writeLeaders(ByteArrayOutput output) {
+    Map<Node, List<TopicPartition>> partitionsByLeader =
+        leaders.keySet().stream().collect(Collectors.groupingBy(leaders::get));
+    output.writeInt(partitionsByLeader.size());
+    partitionsByLeader.forEach(
+        (leader, partitions) -> {
+          output.writeInt(leader.id());
+          output.writeString(leader.host());
+          output.writeInt(leader.port());
+          output.writeInt(partitions.size());
+          for (TopicPartition partition : partitions) {
+            output.writeString(partition.topic());
+            output.writeInt(partition.partition());
+          }
+        });
+  }
+
+  private static Map<TopicPartition, Node> readLeaders(ByteArrayInput input) {
+    Map<TopicPartition, Node> leaders = new HashMap<>();
+    for (int leaderCount = input.readInt(); leaderCount > 0; leaderCount--) {
+      Node leader = new Node(input.readInt(), input.readString(), input.readInt());
+      for (int partitionCount = input.readInt(); partitionCount > 0; partitionCount--)
+        leaders.put(new TopicPartition(input.readString(), input.readInt()), leader);
+    }
+    return leaders;
   }
 
   public static TransactionHandle decodeHandle(byte[] bytes) throws IOException {
@@ -50,7 +90,7 @@ public record TransactionHandle(
           new OutputTopic(
               input.readString(), input.readInt(), input.readInt(), input.readInt() == 1));
     }
-    return new TransactionHandle(transactionalId, producer, topicsByStream);
+    return new TransactionHandle(transactionalId, producer, topicsByStream, readLeaders(input));
   }
 
   OutputTopic getTopic(Shard shard) {
