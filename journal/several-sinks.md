@@ -23,6 +23,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 - The first model had publishers for both sinks: 138 million states and 9 minutes. They share only the collector, so the second sink is now a counter: 2 million states with one more epoch.
 - Counting the record's unpublished checkpoints stopped a job for good after its dead sink was dropped, because the position goes only with the next save. The trigger now counts for each current sink.
 - Predicting no write time while a batch loads raised a slow single sink's lag from two publications to three. `SlowSinkTest` found it.
+- The failures of an attempt's only worker counted as an outage of the sink, so a worker that was cut off from it was never probed. Seeds 3000000268 and 3000001265 found it. Each publication of another sink also cleared the suspicion.
 - A sink's lag from trigger times read 0 after a change of leader with another clock.
 
 ## Limits

@@ -109,6 +109,36 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void movesOnlyTaskOffWorkerThatIsCutOffFromOneSink() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          rescaleJob(run, 1);
+          lake.getService()
+              .startOutage(run.listTaskOwners().getFirst(), Duration.ofDays(1).toNanos());
+          long checkpoint = run.getJobStatus().latestCheckpoint() + 2;
+
+          run.waitUntil(
+              "output in the lake", () -> getLakeStatus(run).publishedCheckpoint() > checkpoint);
+
+          startOutage(run, lake);
+          run.loop.sleepFor(Duration.ofSeconds(10).toNanos());
+          rescaleJob(run, 3);
+        });
+  }
+
+  private static void rescaleJob(ScriptedRun run, int parallelism) {
+    sendRequest(
+        run, control -> control.rescaleJob(run.job.getName(), parallelism).thenApply(_ -> true));
+    run.waitUntil(
+        "the rescale",
+        () ->
+            run.getJobStatus().state() == JobState.RUNNING
+                && run.listTaskOwners().size() == parallelism);
+    run.waitForOutputOfReadableInput();
+  }
+
+  @Test
   void stopsIntakeAtFullBacklog() {
     runWithLake(
         run -> run.job.setSinkLimits(10, Sinks.DEFAULT_MAX_COMBINED_ROWS),

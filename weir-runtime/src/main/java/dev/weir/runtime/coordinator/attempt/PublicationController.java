@@ -140,9 +140,11 @@ final class PublicationController {
     return sink;
   }
 
-  /** Returns whether the sink is down for all workers, as far as they have tried. */
+  /**
+   * Returns whether two workers in turn have failed to reach the sink. A single one may be cut off.
+   */
   boolean isDown() {
-    return output.combinesCheckpoints() && failedBeginCount >= Math.min(2, workers.size());
+    return output.combinesCheckpoints() && workers.size() > 1 && failedBeginCount > 1;
   }
 
   Optional<String> findOutage() {

@@ -179,6 +179,12 @@ public final class Publications {
             && job.leader().getMillisSince(saveNanos) < MAX_PLANNED_WAIT.toMillis());
   }
 
+  /** Returns whether a sink's latest failure may be that of a worker which is cut off from it. */
+  public boolean suspectsWorker() {
+    return streamControllers()
+        .anyMatch(controller -> controller.findOutage().isPresent() && !controller.isDown());
+  }
+
   /** Returns the streams of the sinks that no worker reaches. */
   public List<String> listUnreachableStreams() {
     return streamControllers()

@@ -636,7 +636,10 @@ public final class JobController implements AttemptListener {
 
   @Override
   public void handlePublished() {
-    supervisor.recordPublication();
+    if (getAttempt()
+        .flatMap(AttemptController::findPublications)
+        .filter(Publications::suspectsWorker)
+        .isEmpty()) supervisor.recordPublication();
     retired.handlePublished(job.getRecord().checkpoints().getCompletedNumber());
     epochStep = 1;
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
