@@ -67,7 +67,11 @@ class SecondSiteTest extends FaultTest {
                   .output())
           .contains("Cannot verify", "partition=0", "ends before");
       assertSuccess(
-          runAtSecondSite("restore", job.name, "--input=" + mirror, "--output=" + output));
+          runAtSecondSite(
+              "restore", job.name, "--input=" + mirror, "--output=" + output, "--min-workers=2"));
+      // The job has taken no checkpoint, so the resumption must keep the translated positions.
+      assertSuccess(runAtSecondSite("cancel", job.name));
+      assertSuccess(runAtSecondSite("resume", job.name, "--min-workers=1"));
       long offsetCount = mirror.sumEndOffsets();
       FaultTestCluster.waitUntil(
           () -> OutputReader.openOutput(output, null).readCommits(),

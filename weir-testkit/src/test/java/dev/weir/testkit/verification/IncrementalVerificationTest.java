@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.TableSelection;
+import dev.weir.runtime.collection.VerificationMark;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -133,6 +135,21 @@ final class IncrementalVerificationTest {
           run.sleepFor(Duration.ofSeconds(20));
 
           assertThatThrownBy(run::stopJob).hasMessageContaining(table.getObjectName());
+        });
+  }
+
+  @Test
+  void periodicPassRepairsSilentDamageWhenItRereadsThatTable() {
+    runScript(
+        DISK_BYTES,
+        table -> {
+          run.sleepFor(Duration.ofMinutes(3));
+          damageSilently(table);
+          scheduleReread(table);
+          run.cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          run.sleepFor(Duration.ofMinutes(3));
+
+          assertThat(findLargestTable(JOB_NAME).getName()).isNotEqualTo(table.getName());
         });
   }
 
@@ -290,6 +307,22 @@ final class IncrementalVerificationTest {
       }
       String manifestObject = run.readRecord().checkpoints().saved().manifestObject();
       store.putObject(importPrefix + manifestObject, store.getObject(prefix + manifestObject));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Changes the stored mark so that a periodic pass is due, and its part has {@code table}. */
+  private void scheduleReread(Table table) {
+    String name = store.listObjects(getPrefix(JOB_NAME) + "verified/").getLast().name();
+    try {
+      VerificationMark mark = VerificationMark.FORMAT.readDocument(store, name);
+      int index = Math.floorMod(table.getName().hashCode(), TableSelection.REREAD_PART_COUNT);
+      long epochMillis = mark.rereadEpochMillis() - Duration.ofHours(1).toMillis();
+      do {
+        mark = mark.countReread(epochMillis);
+      } while (mark.rereadCount() % TableSelection.REREAD_PART_COUNT != index);
+      store.replaceContent(name, VerificationMark.FORMAT.encodeDocument(mark));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
