@@ -18,6 +18,11 @@ Only the chosen options were built. The others were rejected by reasoning.
 | A preparation or a probe | Asks all sinks | It skips an unchanged sink, or one that two workers in turn could not reach. A new partition or a cut-off worker would otherwise wait for the lake |
 | A stream in two sinks | Built in | The job writes it under two names |
 
+## Measured
+
+`bin/benchmark sinks --meters 100000 --rate 50000 --cores 4 --workers 2 --phase 30s`, one run on a loaded machine, with verified output. Kafka's worst lag was 1.27 s before PostgreSQL was paused,
+1.22 s during the pause and 1.16 s after it. PostgreSQL had its 30 missed checkpoints 1.1 s after it resumed. The cost of the engine's row format at 2 million events/s is unmeasured.
+
 ## What failed
 
 - The first model had publishers for both sinks: 138 million states and 9 minutes. They share only the collector, so the second sink is now a counter: 2 million states with one more epoch.
