@@ -7,9 +7,12 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.DataStream;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sink;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +23,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class NullsAndDeletesTest {
   /** A delete has a null {@code owner}, which would halt the job if it were read. */
@@ -31,8 +34,8 @@ final class NullsAndDeletesTest {
       RowFormat.forRecord(Account.class).withDeletes("closed");
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void publishesEachKeysLastChangeThroughFailures(long seed) {
+  @CsvSource({"1, 0", "2, 0", "3, 3", "4, 3"})
+  void publishesEachKeysLastChangeThroughFailures(long seed, int commitIntervalSeconds) {
     Random random = new Random(seed);
     List<Account> changes = new ArrayList<>();
     Map<Long, Map<String, Object>> expectedRows = new HashMap<>();
@@ -52,7 +55,9 @@ final class NullsAndDeletesTest {
     JobResult result =
         createHarness(
                 changes,
-                sink -> sink,
+                sink ->
+                    overrideMethod(
+                        sink, "getCommitInterval", Duration.ofSeconds(commitIntervalSeconds)),
                 accounts -> {
                   accounts.writeUpserts("keyed", FORMAT, "id");
                   accounts.writeShuffledUpserts("shuffled", FORMAT, "id");
@@ -64,6 +69,10 @@ final class NullsAndDeletesTest {
             .runJob();
 
     assertThat(result.getRecoveryCount()).isPositive();
+    for (CommitRecord commit : result.getCommits())
+      assertThat(result.getRows("keyed", commit))
+          .extracting(row -> row.get("id"))
+          .doesNotHaveDuplicates();
     assertThat(result.getRows("keyed")).containsExactlyInAnyOrderElementsOf(expectedRows.values());
     assertThat(result.getRows("shuffled"))
         .containsExactlyInAnyOrderElementsOf(expectedRows.values());
@@ -103,17 +112,23 @@ final class NullsAndDeletesTest {
   @Test
   void refusesSinkThatWouldWritePlaceholders() {
     assertRefused(
-        sink ->
-            (Sink)
-                Proxy.newProxyInstance(
-                    Sink.class.getClassLoader(),
-                    new Class<?>[] {Sink.class},
-                    (_, method, arguments) ->
-                        method.getName().equals("supportsNullsAndDeletes")
-                            ? false
-                            : method.invoke(sink, arguments)),
+        sink -> overrideMethod(sink, "supportsNullsAndDeletes", false),
         accounts -> accounts.writeAppends("accounts", Account.class),
         "has nullable columns or deletes");
+  }
+
+  private static Sink overrideMethod(Sink sink, String name, Object result) {
+    return (Sink)
+        Proxy.newProxyInstance(
+            Sink.class.getClassLoader(),
+            new Class<?>[] {Sink.class},
+            (_, method, arguments) -> {
+              try {
+                return method.getName().equals(name) ? result : method.invoke(sink, arguments);
+              } catch (InvocationTargetException exception) {
+                throw exception.getCause();
+              }
+            });
   }
 
   private static void assertRefused(
