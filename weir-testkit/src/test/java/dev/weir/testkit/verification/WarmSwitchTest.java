@@ -105,6 +105,24 @@ final class WarmSwitchTest {
         });
   }
 
+  /** The worker has settled 10 s after its return. The lag has then been high for about 4 s. */
+  @Test
+  void postponesRebalanceUntilHighLagProvesNotToFall() {
+    runSeeds(
+        run -> {
+          run.waitUntil("the exit", run.cluster.shutDownNode("worker3", DOWNTIME)::isDone);
+          AtomicBoolean isRequested = observeWarmUpRequest(run);
+          run.loop.sleepFor(DOWNTIME.plusSeconds(4).toNanos());
+          run.cluster.getService("sink").freezeServer(Duration.ofSeconds(40).toNanos());
+
+          run.loop.sleepFor(Duration.ofSeconds(10).toNanos());
+          assertThat(isRequested).isFalse();
+
+          run.loop.sleepFor(Duration.ofSeconds(15).toNanos());
+          assertThat(isRequested).isTrue();
+        });
+  }
+
   @Test
   void switchesAlthoughWarmUpHangs() {
     runSeeds(
@@ -176,14 +194,18 @@ final class WarmSwitchTest {
   private static void returnWorkerWithHangingWarmUp(ScriptedRun run) {
     run.waitUntil("the exit", run.cluster.shutDownNode("worker3", DOWNTIME)::isDone);
     run.cluster.getService("objects").setReadDelay("worker3", Duration.ofMinutes(10));
+    run.waitUntil("the warm-up", observeWarmUpRequest(run)::get);
+    run.loop.sleepFor(Duration.ofSeconds(1).toNanos());
+    assertThat(run.countTasks("worker3")).isZero();
+  }
+
+  private static AtomicBoolean observeWarmUpRequest(ScriptedRun run) {
     AtomicBoolean isRequested = new AtomicBoolean();
     run.cluster.addFrameObserver(
         (_, frame) -> {
           if (hasType(frame, "WarmUp")) isRequested.set(true);
         });
-    run.waitUntil("the warm-up", isRequested::get);
-    run.loop.sleepFor(Duration.ofSeconds(1).toNanos());
-    assertThat(run.countTasks("worker3")).isZero();
+    return isRequested;
   }
 
   private static void endReadDelay(ScriptedRun run) {
