@@ -10,7 +10,7 @@ On 200 workers the logs give about 1.3, 0.4 and 1.3 s for them.
 
 ## Design
 
-Each change is a request for a checkpoint. No later checkpoint is triggered, and the attempt ends when that one is published.
+This was the first design; the second part of this entry replaces its timing. Each change is a request for a checkpoint. No later checkpoint is triggered, and the attempt ends when that one is published.
 
 | Question | Options | Chosen because |
 | --- | --- | --- |
@@ -40,3 +40,67 @@ Six one-core worker processes and two coordinators with TLS, Kafka, MinIO, 20,00
 
 The builds ran alternately. The rescale already switched at a checkpoint, and the losses already had no backoff, so those two rows show no gain.
 At `a82cd0e` the upgrade was a stop and a resume. Neither build loaded a new jar in these runs. New code starts interpreted on every worker, and nothing here shortens that.
+
+# Warming up before the switch
+
+## Problem
+
+On 200 workers a rolling restart lagged 50 to 67 s, and at production size the reopening of the Kafka sink alone took 1.6 to 4.5 s of each restart. The design above did these steps one after another.
+The times are from the leader's log at `38cc71aa`, on one machine at a load average of 12, in the run described below.
+
+| Step | ms | Needed after the last barrier? |
+| --- | --- | --- |
+| The last checkpoint, from trigger to publication | 65 to 270 | Only its save |
+| Every task loads all its rows, also one that stays | 170 to 350 | No |
+| A new process loads its tasks | 580 to 1,120 | Only the last changes |
+| The sink is fenced and examined, beside the restore | 80 to 600 | No |
+| The first checkpoint, until it is published | 110 to 190; 280 to 840 with a new process | Yes |
+
+The floor is one save, one write of the epoch, and one checkpoint with its publication: about 0.3 s there, which is no more than the steady lag.
+
+## Options
+
+| Question | Options | Chosen because |
+| --- | --- | --- |
+| How does a task move? | Within one epoch, or **by a new epoch** | The exchange, the fencing and the recovery stay as they are, and a fault at any step is an ordinary recovery |
+| What does a task that stays keep? | Its open store, or **its row tables, in a new store** | A store names objects for its epoch, has that attempt's retries, and has declared the old code's states. All of that is cheap to create. The same call lets a warm store follow the checkpoints |
+| Who publishes the last checkpoint? | The next attempt, or **the old one, beside it** | Its writers have the rows in memory. The next attempt would read one range for each worker and shard from the store |
+| How does a worker learn that a plan was abandoned? | A message, or **a timeout of a minute** | The rows are only a cache |
+| Which worker is the primary? | The one with most tasks, or **the previous one, and else the one that joined last** | Only then can it keep its session. A rolling restart replaces it at most twice |
+
+The rejected options were not built. The restore plan of an upgrade is still stored as a manifest (restore-planner.md).
+
+## Wrong guesses
+
+- **That sequence numbers show which runs are new.** A merged run has the numbers of its remaining entries, so a merge that dropped a tombstone looked like the loaded run, and the deleted row stayed.
+  600 seeds of the store's model test did not find that; reading `RunWriter` did. Each key group's newest loaded run must now itself be present, or all rows are loaded again. `DetachedRowsTest` has the case.
+- **That a rebalance can be reconsidered at each tick.** The trend of a high but steady lag is noise, and each change of it restarted the warm-up, so a worker never got its tasks back. The trend now only decides whether a warm-up begins.
+
+## Results
+
+Four workers with 16 tasks on 16 vCPUs, 200,000 events/s from 3 million meters, a 200 ms interval, one broker, MinIO and no aged state. The workers had no `--warm-up`.
+The machine had a load average of 43 to 68 from other work. All outputs were verified.
+
+```sh
+bin/benchmark failure --worker-memory 2g --skew 0.01 --dirty 0.02 --warmup 10s --close-after 800s --fault none --fault-after 15s --duration 120s \
+  --operation rescale,upgrade,restart -- --parallelism 16 --checkpoint-interval 200ms
+```
+
+| Worst lag, s | `38cc71aa`, one run | With the switch | Target |
+| --- | --- | --- | --- |
+| Steady | 0.82 | 0.56, 0.47, 0.67 | 0.5 |
+| Rescale to 20 tasks and back | 1.07 | 0.66, 0.52, 0.62 | 2 |
+| Upgrade to a new definition with the same classes | 1.42 | 0.86, 0.92, 0.86 | 2 |
+| Rolling restart | 4.46 | 1.31, 1.26, 1.52 | 2 |
+| From the decision until all tasks run, in any switch | 0.36 to 1.58 | 0.05 to 0.28 | |
+
+The first run with the switch was of `ec3aeb60`, which still opened a new session. The other two also have unrelated changes. One old run under such load shows no exact gain,
+and the parts were not measured one by one. Three more runs gave 2.36, 2.26 and 2.41 s through a silent worker, and 2.51, 1.97 and 2.76 s through a silent leader; a recovery uses none of this.
+
+## What remains
+
+- A new process runs the job's code interpreted. Its first checkpoint took 660 ms from trigger to publication, against 200 ms, which is most of a rolling restart's lag.
+- An upgrade waits for the publication, is checked again, and opens a new session, because its session and streams belong to other classes. With 40 brokers those steps may exceed the target of 8 s.
+- A job with several sinks or a commit interval also opens new sessions.
+- A rescale holds the rows of the old and the new tasks at once. If they do not fit into three quarters of the state memory, only the tables are downloaded in advance.
+- A change of leader keeps no rows.
