@@ -11,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * has a value of a fixed size, which is faster and smaller in a snapshot than a map's entry.
  */
 final class OpenWindows {
-  private final ValueState<Window> previousWindow;
+  /** With longs, a meter's row would exceed two cache lines (journal/bulk-close.md). */
+  record SmallWindow(long readingMask, int importMilliwh, int exportMilliwh) {}
 
-  /** By index. An earlier version of the job kept the previous window here too. */
+  private final ValueState<SmallWindow> previousWindow;
+
+  /** By index. It has the previous window if that is too large, or an earlier version saved it. */
   private final MapState<Integer, Window> otherWindows;
 
   OpenWindows(StateRegistry registry) {
-    previousWindow = registry.declareValueState("previous-window", Window.class);
+    previousWindow = registry.declareValueState("previous-window", SmallWindow.class);
     otherWindows =
         registry.declareMapState(
             "open-windows", Codecs.forClass(Integer.class), Codecs.forCompactRecord(Window.class));
@@ -28,13 +31,26 @@ final class OpenWindows {
   }
 
   @Nullable Window findWindow(int index, int latestIndex) {
-    Window window = index == latestIndex - 1 ? previousWindow.getValue() : null;
+    Window window = index == latestIndex - 1 ? getPreviousWindow() : null;
     return window == null ? otherWindows.getValue(index) : window;
   }
 
+  private @Nullable Window getPreviousWindow() {
+    SmallWindow small = previousWindow.getValue();
+    if (small == null) return null;
+    return new Window(small.readingMask(), small.importMilliwh(), small.exportMilliwh(), (byte) 0);
+  }
+
   void putWindow(int index, int latestIndex, Window window) {
-    if (index == latestIndex - 1) previousWindow.setValue(window);
-    else otherWindows.putValue(index, window);
+    boolean isSmall = Math.max(window.importMilliwh(), window.exportMilliwh()) <= Integer.MAX_VALUE;
+    if (index == latestIndex - 1 && isSmall) {
+      previousWindow.setValue(
+          new SmallWindow(
+              window.readingMask(), (int) window.importMilliwh(), (int) window.exportMilliwh()));
+    } else {
+      if (index == latestIndex - 1) previousWindow.clearValue();
+      otherWindows.putValue(index, window);
+    }
   }
 
   void removeWindow(int index, int latestIndex) {
@@ -44,7 +60,7 @@ final class OpenWindows {
 
   /** Must precede the start of a window after that of {@code latestIndex}. */
   void movePreviousWindow(int latestIndex) {
-    Window window = previousWindow.getValue();
+    Window window = getPreviousWindow();
     if (window == null) return;
     previousWindow.clearValue();
     otherWindows.putValue(latestIndex - 1, window);

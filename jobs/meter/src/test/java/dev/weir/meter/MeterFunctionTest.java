@@ -188,6 +188,29 @@ class MeterFunctionTest {
     assertThat(task.countOpenWindows()).isZero();
   }
 
+  /** A row also has a header of 16 bytes, a key of 8, and 8 more for each state. */
+  @Test
+  void keepsLatestAndPreviousWindowInTwoCacheLines() {
+    task.processReading(START, START);
+    task.processReading(END, START);
+
+    int valueBytes =
+        task.encodedValues.get("latest0").length
+            + task.encodedValues.get("previous-window0").length;
+    assertThat(16 + 8 + 2 * 8 + valueBytes).isLessThanOrEqualTo(128);
+  }
+
+  @Test
+  void sumsPreviousWindowBeyondTheRangeOfAnInt() {
+    task.processReading(END, START);
+    for (int index = 0; index < 60; index++)
+      task.processReading(START + index * 15_000L, START, index < 25 ? -100_000_000 : 100_000_000);
+    task.fireTimers(END);
+
+    assertThat(task.selectRows(UsageRow.class))
+        .containsExactly(new UsageRow(1, START, 0, 3_500_000_000L, 2_500_000_000L, 60));
+  }
+
   @Test
   void continuesPreviousWindowThatTheSecondStateFormatKeptInTheMap() {
     task.processReading(END, START);
