@@ -26,7 +26,32 @@ The server-kill test runs a server with `synchronous_commit = off`. With the sin
 
 - The fill factor gains 1.6 times on updates, for a table that starts at 2.2 times the size.
 - `MERGE` gains about 8%, but needs PostgreSQL 15 and planner settings to avoid scanning the table for each batch. Rejected.
-- **Miss:** 30 million meters at a 60 s interval need 500,000 upserts/s. One transaction is one backend, so that load needs an interval of 5 minutes or more, or the Kafka sink.
+- 30 million meters at a 60 s interval need 500,000 upserts/s, and one transaction is one backend.
+
+## Several writers
+
+| Option | Outcome |
+| --- | --- |
+| Prepared transactions on several connections | Rejected. They commit one after another, so a reader sees part of a checkpoint |
+| A parallel COPY, and one merge | Rejected without a run. Appends, which only COPY, are six times as fast as upserts, so the merge is the cost |
+| Two versions in each row, and a view that compares `weir_checkpoint` with the progress row | Chosen, as an option. Writers commit by themselves, and the progress row's commit exposes all their rows |
+
+`PostgresBenchmark ROWS 8`, on PostgreSQL 15 with 8 GB of buffers, at a load average of 50 to 70; thousand rows/s. The first round inserts the keys.
+
+| Rows | One writer | Eight writers | Plain load and merge on eight connections |
+| --- | --- | --- | --- |
+| 1 million | 146; 163, 157, 153, 173, 165 | 411; 791, 680, 783, 907, 1,038 | 435; 689, 633, 673, 562, 706 |
+| 4 million | 130; 123, 122, 129, 124, 123 | 379; 623, 585, 616, 549, 842 | 365; 330, 850, 423, 446, 663 |
+
+The target was 80% of the plain rate. The medians are above it; one round of the twelve has 69%. The plain variant opens its connections in each round, and the machine was noisy, so the figures do not show that the sink is faster.
+
+A wrong first design left unpublished versions in place, since a job's retry rewrites the same keys. A copy of the job's state gives the same checkpoint number other keys, and the leftover rows would have appeared. Each session now reverts them.
+A writer takes a shared advisory lock, tests the owner and merges in one message, so a paused client holds no lock, and a successor waits only for running statements.
+
+## Poolers
+
+In transaction mode the sink used to halt with `prepared statement "S_5" already exists`, and its `SET`s reached other clients. Each transaction now sets its own values, and names its temporary table for its columns.
+Sending those settings from the reachability probe failed `PostgresProbeTest`, whose byte limits they exceeded; a probe only reads, so it sends none.
 
 ## Values that the server refuses
 

@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +66,15 @@ public final class PostgresServer implements AutoCloseable {
     } catch (IOException e) {
       Directories.deleteRecursively(directory);
       throw e;
+    }
+  }
+
+  /** Changes a setting with ALTER SYSTEM, and reloads the configuration. */
+  public void changeSetting(String name, String value) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(getJdbcUrl(), USER, password);
+        Statement statement = connection.createStatement()) {
+      statement.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+      statement.execute("SELECT pg_reload_conf()");
     }
   }
 

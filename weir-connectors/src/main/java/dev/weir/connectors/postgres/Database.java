@@ -30,10 +30,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a call that commits a write returns only once the synchronous standbys have it.
  * They then also have every earlier commit, so a session's claim confirms the commit that it reads.
+ *
+ * <p>Every call runs in a transaction with its own settings, and prepares no statement, so that a
+ * pooler may give each transaction another backend.
  */
 final class Database implements AutoCloseable {
-  static final String SET_LOCK_TIMEOUT = "SET lock_timeout = '20s'";
-
   /** Two intervals and the login of the second check take at most 2 minutes. */
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(50);
 
@@ -52,25 +53,13 @@ final class Database implements AutoCloseable {
 
   private static final Pattern LOGIN_STATE = Pattern.compile("28...|08004");
 
-  /**
-   * The timeouts only bound waiting; safety depends on none of them. Every value is set, because a
-   * session follows each reload of the server's configuration for the others.
-   */
-  private static final String SETTINGS =
-      """
-      SET default_transaction_isolation = 'read committed';
-      SELECT set_config(name, '0', false) FROM pg_settings
-      WHERE name IN ('statement_timeout', 'idle_session_timeout', 'transaction_timeout');
-      SET quote_all_identifiers = off;
-      SET client_min_messages = 'warning';
-      SET idle_in_transaction_session_timeout = '10min';
-      SELECT set_config('synchronous_commit',
-        CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)
-      """;
-
   private final Connection connection;
   private final String applicationName;
   private final CallWatchdog watchdog;
+  private boolean isInTransaction;
+
+  /** Null in a connection that only reads, and needs no settings. */
+  private @Nullable String beginStatements;
 
   private Database(Connection connection, String applicationName, CallWatchdog watchdog) {
     this.connection = connection;
@@ -91,11 +80,22 @@ final class Database implements AutoCloseable {
       PostgresLocation location, @Nullable String password, Duration checkInterval)
       throws SQLException {
     String applicationName = createApplicationName();
-    return openConnection(
-        location,
-        password,
-        applicationName,
-        new CallWatchdog(checkInterval, () -> findStall(location, password, applicationName)));
+    Database database =
+        openConnection(
+            location,
+            password,
+            applicationName,
+            new CallWatchdog(checkInterval, () -> findStall(location, password, applicationName)));
+    try {
+      database.setIdleTimeout("0");
+      // A reload of the server's configuration must not weaken a session's commits.
+      boolean isApplied = database.queryValues("SHOW synchronous_commit").contains("remote_apply");
+      database.beginStatements = formatBeginStatements(isApplied ? "remote_apply" : "on");
+      return database;
+    } catch (SQLException exception) {
+      database.close();
+      throw exception;
+    }
   }
 
   private static Database openConnection(
@@ -113,15 +113,13 @@ final class Database implements AutoCloseable {
     properties.setProperty("loginTimeout", "20");
     properties.setProperty("socketFactory", SocketCapture.class.getName());
     properties.setProperty("socketFactoryArg", applicationName);
+    properties.setProperty("prepareThreshold", "0");
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("logServerErrorDetail", "false");
     SocketCapture.OWNERS_BY_APPLICATION_NAME.put(applicationName, watchdog::setSocket);
     try {
       Connection connection = new Driver().connect(location.formatJdbcUrl(), properties);
-      Database database =
-          new Database(Objects.requireNonNull(connection), applicationName, watchdog);
-      database.executeStatement(SET_LOCK_TIMEOUT + ";" + SETTINGS);
-      return database;
+      return new Database(Objects.requireNonNull(connection), applicationName, watchdog);
     } catch (SQLException exception) {
       watchdog.closeSocket();
       throw exception;
@@ -140,13 +138,26 @@ final class Database implements AutoCloseable {
     Database database =
         openConnection(location, password, createApplicationName(), createCheckWatchdog());
     try {
-      database.executeStatement(
-          "SELECT set_config(name, '5s', false) FROM pg_settings WHERE name = 'idle_session_timeout'");
+      database.setIdleTimeout("5s");
       return database;
     } catch (SQLException exception) {
       database.close();
       throw exception;
     }
+  }
+
+  /** The timeouts only bound waiting; safety depends on none of them. */
+  private static String formatBeginStatements(String synchronousCommit) {
+    return """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
+      SET LOCAL statement_timeout = 0;
+      SELECT set_config('lock_timeout', '20s', true), set_config('quote_all_identifiers', 'off', true),
+        set_config('client_min_messages', 'warning', true), set_config('work_mem', '64MB', true),
+        set_config('idle_in_transaction_session_timeout', '10min', true),
+        CASE WHEN current_setting('transaction_timeout', true) IS NOT NULL THEN set_config('transaction_timeout', '0', true) END,
+        set_config('synchronous_commit', '%s', true);
+      """
+        .formatted(synchronousCommit);
   }
 
   private static String createApplicationName() {
@@ -214,24 +225,64 @@ final class Database implements AutoCloseable {
   /** Runs statements with no parameters. Outside a transaction, they commit together. */
   void executeStatement(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      watchdog.runCall(() -> statement.execute(sql));
-      checkReplicated(statement.getWarnings());
+      String text = encloseInTransaction(sql);
+      runStatement(statement, () -> statement.execute(text));
     }
   }
 
-  /** Returns the first column of each result row, as text; a null is the empty string. */
+  /**
+   * Returns the first column of each row of the last result, as text; a null is the empty string.
+   */
   List<String> queryValues(String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(encloseInTransaction(sql))) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }
-      try (ResultSet rows = watchdog.runCall(statement::executeQuery)) {
-        checkReplicated(statement.getWarnings());
-        List<String> values = new ArrayList<>();
+      List<String> values = new ArrayList<>();
+      for (boolean hasRows = runStatement(statement, statement::execute);
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        if (!hasRows) continue;
+        values.clear();
+        ResultSet rows = statement.getResultSet();
         while (rows.next()) values.add(Objects.requireNonNullElse(rows.getString(1), ""));
-        return values;
       }
+      return values;
     }
+  }
+
+  /** The driver sends all statements of one text at once, so a paused client holds no lock. */
+  private String encloseInTransaction(String sql) {
+    return isInTransaction || beginStatements == null ? sql : beginStatements + sql + "\n;COMMIT";
+  }
+
+  private boolean runStatement(Statement statement, CallWatchdog.SqlCall<Boolean> call)
+      throws SQLException {
+    boolean hasRows;
+    try {
+      hasRows = watchdog.runCall(call);
+    } catch (SQLException exception) {
+      if (!isInTransaction && beginStatements != null) rollBackTransaction(exception);
+      throw exception;
+    }
+    checkReplicated(statement.getWarnings());
+    return hasRows;
+  }
+
+  private void rollBackTransaction(SQLException cause) {
+    try (Statement statement = connection.createStatement()) {
+      watchdog.runCall(() -> statement.execute("ROLLBACK"));
+    } catch (SQLException exception) {
+      cause.addSuppressed(exception);
+    }
+  }
+
+  /** Sets the only value that outlasts a transaction, unless the backend is a pooler's. */
+  private void setIdleTimeout(String timeout) throws SQLException {
+    queryValues(
+        "SELECT set_config(name, ?, false) FROM pg_settings WHERE name = 'idle_session_timeout' AND pg_backend_pid() = ?",
+        timeout,
+        connection.unwrap(PGConnection.class).getBackendPID());
   }
 
   boolean hasTable(String quotedTable) throws SQLException {
@@ -255,18 +306,19 @@ final class Database implements AutoCloseable {
   }
 
   void beginTransaction() throws SQLException {
-    connection.setAutoCommit(false);
+    isInTransaction = true;
+    executeStatement(Objects.requireNonNull(beginStatements));
   }
 
   void commitTransaction() throws SQLException {
-    connection.clearWarnings();
-    watchdog.runCall(
-        () -> {
-          connection.commit();
-          return true;
-        });
-    checkReplicated(connection.getWarnings());
-    connection.setAutoCommit(true);
+    commitTransaction("");
+  }
+
+  /** Sends {@code lastStatements} with the commit, so a paused client holds none of their locks. */
+  void commitTransaction(String lastStatements) throws SQLException {
+    // The COMMIT of a failed transaction would roll it back without an error, but a query fails.
+    executeStatement(lastStatements + ";SELECT;COMMIT");
+    isInTransaction = false;
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.regex.Pattern;
 /**
  * A parsed output URI. It holds no secret, and no parse error repeats the URI, which may hold one.
  *
+ * @param writerCount the connections that write upserts; above 1, they use {@link RowVersions}
  * @param tlsOptions the driver's TLS properties
  */
 record PostgresLocation(
@@ -24,11 +25,13 @@ record PostgresLocation(
     int port,
     String database,
     String schema,
+    int writerCount,
     Map<String, String> tlsOptions) {
   private static final int DEFAULT_PORT = 5432;
+  private static final int MAX_WRITER_COUNT = 64;
   private static final int MAX_PORT = 65_535;
   private static final List<String> OPTION_NAMES =
-      List.of("schema", "sslmode", "sslrootcert", "sslcert", "sslkey");
+      List.of("schema", "writers", "sslmode", "sslrootcert", "sslcert", "sslkey");
   private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
   private static final Pattern URI =
       Pattern.compile(
@@ -61,12 +64,18 @@ record PostgresLocation(
     }
     String schema = Objects.requireNonNullElse(options.remove("schema"), "public");
     Identifiers.checkIdentifier(schema);
+    String writers = Objects.requireNonNullElse(options.remove("writers"), "1");
+    if (!writers.matches("[1-9]\\d?") || Integer.parseInt(writers) > MAX_WRITER_COUNT) {
+      throw new ConfigurationException(
+          "Invalid option writers of a PostgreSQL output; expected 1 to " + MAX_WRITER_COUNT);
+    }
     return new PostgresLocation(
         decodeComponent(uri.group("user")),
         uri.group("host"),
         port,
         decodeComponent(uri.group("database")),
         schema,
+        Integer.parseInt(writers),
         Map.copyOf(options));
   }
 

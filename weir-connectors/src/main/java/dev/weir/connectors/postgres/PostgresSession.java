@@ -11,11 +11,12 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.postgresql.copy.CopyIn;
 
 /**
@@ -30,6 +31,7 @@ final class PostgresSession implements SinkSession {
 
   private final PostgresLocation location;
   private final Database database;
+  private final WriterPool writers;
   private final Map<String, StreamTable> tablesByStream;
   private final ProgressTable progress;
   private final Optional<CommitRecord> lastCommit;
@@ -37,21 +39,29 @@ final class PostgresSession implements SinkSession {
   PostgresSession(
       PostgresLocation location,
       Database database,
+      WriterPool writers,
       Map<String, StreamTable> tablesByStream,
       SessionContext context)
       throws SQLException, IOException {
     this.location = location;
     this.database = database;
+    this.writers = writers;
     this.tablesByStream = tablesByStream;
     progress = new ProgressTable(database, location.schema());
     lastCommit = progress.claimOwnership(context);
     for (StreamTable table : tablesByStream.values()) {
       table.checkDefinition(database);
-      if (table.isUpsert()) table.createTemporaryTable(database);
+      if (table.isVersioned()) restorePublishedRows(table);
     }
     checkLogged();
-    // A batch then stays in memory while it is copied and sorted.
-    database.executeStatement("SET work_mem = '64MB'");
+  }
+
+  private void restorePublishedRows(StreamTable table) throws SQLException, IOException {
+    progress.waitForWriters();
+    database.beginTransaction();
+    progress.lockOwnRow();
+    table.getVersions().restorePublishedRows(database, progress.getPublishedCheckpoint());
+    database.commitTransaction();
   }
 
   @Override
@@ -65,10 +75,10 @@ final class PostgresSession implements SinkSession {
     try {
       database.beginTransaction();
       progress.recordCommit(commit);
-      for (Shard shard : rowCounts.keySet()) {
-        StreamTable table = getTable(shard);
+      for (StreamTable table : listTables(rowCounts.keySet())) {
         table.lockTable(database);
         table.checkDefinition(database);
+        if (table.isUpsert() && !table.isVersioned()) table.createTemporaryTable(database);
       }
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
@@ -79,6 +89,11 @@ final class PostgresSession implements SinkSession {
   @Override
   public void close() {
     database.close();
+    writers.close();
+  }
+
+  private List<StreamTable> listTables(Set<Shard> shards) {
+    return shards.stream().map(this::getTable).distinct().toList();
   }
 
   private StreamTable getTable(Shard shard) {
@@ -90,25 +105,51 @@ final class PostgresSession implements SinkSession {
   }
 
   private final class Transaction implements SinkTransaction {
-    private final Set<Shard> unwrittenShards;
+    private final List<StreamTable> tables;
+    private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
     Transaction(Set<Shard> shards) {
-      unwrittenShards = new HashSet<>(shards);
+      tables = listTables(shards);
+      unwrittenShards.addAll(shards);
+    }
+
+    @Override
+    public int getMaxConcurrency() {
+      return location.writerCount();
     }
 
     @Override
     public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
       StreamTable table = getTable(shard);
       try {
-        for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
-          boolean hasMoreChunks = copyBatch(table, chunk, chunks);
-          if (table.isUpsert()) table.mergeUpserts(database);
-          if (!hasMoreChunks) break;
-        }
+        if (table.isVersioned()) writeVersions(table, chunks);
+        else writeRows(table, chunks);
       } catch (SQLException exception) {
         throw Database.convertFailure(location, exception);
       }
       unwrittenShards.remove(shard);
+    }
+
+    private synchronized void writeRows(StreamTable table, ChunkIterator chunks)
+        throws SQLException, IOException {
+      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+        boolean hasMoreChunks = copyBatch(database, table, chunk, chunks);
+        if (table.isUpsert()) table.mergeUpserts(database);
+        if (!hasMoreChunks) break;
+      }
+    }
+
+    private void writeVersions(StreamTable table, ChunkIterator chunks)
+        throws SQLException, IOException {
+      Database writer = writers.takeConnection();
+      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+        writer.beginTransaction();
+        table.createTemporaryTable(writer);
+        boolean hasMoreChunks = copyBatch(writer, table, chunk, chunks);
+        table.commitVersions(writer, progress);
+        if (!hasMoreChunks) break;
+      }
+      writers.returnConnection(writer);
     }
 
     @Override
@@ -118,6 +159,9 @@ final class PostgresSession implements SinkSession {
             "Cannot commit: shards " + unwrittenShards + " are not written");
       }
       try {
+        for (StreamTable table : tables) {
+          if (table.isVersioned()) table.getVersions().deleteRows(database);
+        }
         // The lock on a table does not exclude a new partition; only a write locks that.
         checkLogged();
         database.commitTransaction();
@@ -128,7 +172,8 @@ final class PostgresSession implements SinkSession {
     }
 
     /** Copies about {@link #BATCH_BYTES}. Returns false if {@code chunks} has ended. */
-    private boolean copyBatch(StreamTable table, byte[] firstChunk, ChunkIterator chunks)
+    private static boolean copyBatch(
+        Database database, StreamTable table, byte[] firstChunk, ChunkIterator chunks)
         throws SQLException, IOException {
       CopyIn copy = database.beginCopy(table.formatCopyStatement());
       database.writeCopyData(copy, CopyRowEncoder.COPY_HEADER);

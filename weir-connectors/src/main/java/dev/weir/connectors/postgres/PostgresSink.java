@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -44,7 +45,7 @@ final class PostgresSink implements Sink {
     return location.describeLocation();
   }
 
-  /** A transaction has one connection, so each stream has one shard. */
+  /** Each connection that can write a stream has one shard. */
   @Override
   public Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
       throws IOException {
@@ -55,7 +56,14 @@ final class PostgresSink implements Sink {
       for (StreamTable table : tables.values()) table.checkNoForeignRows(database, progress);
       createMissingObjects(database, tables.values(), progress);
       StreamTable.checkLogged(database, tables.values(), progress);
-      return tables.keySet().stream().collect(Collectors.toMap(name -> name, _ -> 1));
+      return tables.keySet().stream()
+          .collect(
+              Collectors.toMap(
+                  name -> name,
+                  name ->
+                      Objects.requireNonNull(tables.get(name)).isVersioned()
+                          ? location.writerCount()
+                          : 1));
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
@@ -126,7 +134,12 @@ final class PostgresSink implements Sink {
     try {
       Database database = Database.openConnection(location, password);
       try {
-        return new PostgresSession(location, database, tables, context);
+        return new PostgresSession(
+            location,
+            database,
+            new WriterPool(() -> Database.openConnection(location, password)),
+            tables,
+            context);
       } catch (SQLException | IOException | RuntimeException exception) {
         database.close();
         throw exception;
@@ -140,7 +153,8 @@ final class PostgresSink implements Sink {
     Map<String, StreamTable> tables = new LinkedHashMap<>();
     for (OutputSchema<?> stream : streams) {
       CopyRowEncoder.checkColumnCount(stream);
-      tables.put(stream.name(), new StreamTable(location.schema(), stream, tables.size()));
+      tables.put(
+          stream.name(), new StreamTable(location.schema(), stream, location.writerCount() > 1));
     }
     return tables;
   }
@@ -152,13 +166,13 @@ final class PostgresSink implements Sink {
     for (int retryCount = 0; ; retryCount++) {
       try {
         createSchema(database);
-        for (StreamTable table : tables) table.prepareTable(database);
         progress.createTables();
+        for (StreamTable table : tables) table.prepareTable(database, progress);
         return;
       } catch (SQLException exception) {
         boolean isDuplicate =
             DUPLICATE_OBJECT_STATES.contains(String.valueOf(exception.getSQLState()));
-        if (!isDuplicate || retryCount == tables.size() + 2) throw exception;
+        if (!isDuplicate || retryCount == 2 * tables.size() + 2) throw exception;
       }
     }
   }

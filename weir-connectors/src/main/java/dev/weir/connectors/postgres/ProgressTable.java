@@ -25,6 +25,7 @@ final class ProgressTable {
   private static final int FORMAT_VERSION = 1;
   private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final String INSUFFICIENT_PRIVILEGE = "42501";
+  private static final int ADVISORY_LOCK_CLASS = 0x57656972; // "Weir" in ASCII.
   private static final int MAX_CLAIM_ATTEMPTS = 5;
   private static final String IS_NOT_NEWER = "(job_id <> ? OR epoch <= ?)";
 
@@ -76,14 +77,13 @@ final class ProgressTable {
    */
   Optional<CommitRecord> claimOwnership(SessionContext context) throws SQLException, IOException {
     checkFormatVersion();
-    database.executeStatement("SET lock_timeout = '2s'");
     for (int attempt = 1; ; attempt++) {
       context.checkEpoch();
       terminateOwner(IS_NOT_NEWER, context.getJobId(), context.getEpoch());
       try {
         List<String> lastCommits =
             database.queryValues(
-                "UPDATE %s SET job_id = ?, epoch = ?, session_id = ? WHERE %s RETURNING last_commit"
+                "SET LOCAL lock_timeout = '2s'; UPDATE %s SET job_id = ?, epoch = ?, session_id = ? WHERE %s RETURNING last_commit"
                     .formatted(progressTable, IS_NOT_NEWER),
                 context.getJobId(),
                 context.getEpoch(),
@@ -95,7 +95,6 @@ final class ProgressTable {
               "Epoch %d cannot open %s, which a later epoch has opened"
                   .formatted(context.getEpoch(), progressTable));
         }
-        database.executeStatement(Database.SET_LOCK_TIMEOUT);
         committedJson = lastCommits.getFirst();
         return decodeCommit(committedJson);
       } catch (SQLException exception) {
@@ -146,6 +145,48 @@ final class ProgressTable {
     throw new FencedException(
         "Checkpoint %d cannot be published: a later session has opened %s"
             .formatted(commit.checkpoint(), progressTable));
+  }
+
+  /** Returns a query for the published checkpoint, or 0. */
+  String formatCheckpointQuery() {
+    return "SELECT coalesce((nullif(last_commit, '')::json ->> 'checkpoint')::bigint, 0) FROM "
+        + progressTable;
+  }
+
+  long getPublishedCheckpoint() {
+    return decodeCommit(committedJson).map(CommitRecord::checkpoint).orElse(0L);
+  }
+
+  /**
+   * Returns a statement that each transaction of another connection of this session runs before it
+   * tests {@link #formatOwnerCondition}.
+   */
+  String formatWriterLock() {
+    return formatAdvisoryLock("pg_advisory_xact_lock_shared");
+  }
+
+  String formatOwnerCondition() {
+    return "EXISTS (SELECT FROM %s WHERE session_id = '%s')"
+        .formatted(progressTable, database.getApplicationName());
+  }
+
+  /** After a claim, waits for the writers that have seen the previous owner. */
+  void waitForWriters() throws SQLException {
+    database.executeStatement(formatAdvisoryLock("pg_advisory_xact_lock"));
+  }
+
+  private String formatAdvisoryLock(String function) {
+    return "SELECT %s(%s, tableoid::int) FROM %s"
+        .formatted(function, ADVISORY_LOCK_CLASS, progressTable);
+  }
+
+  /** Locks the row in the open transaction, and throws unless this session owns it. */
+  void lockOwnRow() throws SQLException, FencedException {
+    if (database
+        .queryValues(
+            "SELECT 1 FROM %s WHERE session_id = ? FOR UPDATE".formatted(progressTable),
+            database.getApplicationName())
+        .isEmpty()) throw new FencedException("A later session has opened " + progressTable);
   }
 
   /** Must follow the commit of the transaction that called {@link #recordCommit}. */

@@ -1,6 +1,7 @@
 package dev.weir.connectors.postgres;
 
 import static dev.weir.connectors.postgres.Identifiers.quoteName;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.api.ConfigurationException;
@@ -10,11 +11,13 @@ import dev.weir.api.sink.OutputSchema;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,14 @@ final class StreamTable {
   private static final int BEFORE_INSERT_ROW_TRIGGER = 0b111;
 
   private final String table;
+
+  /** What readers query: {@link #table}, or the view of {@link #versions}. */
+  private final String visibleTable;
+
+  private final @Nullable RowVersions versions;
   private final String temporaryTable;
+  private final String temporaryColumns;
+  private final String lastRowQuery;
   private final Map<String, String> typesByColumn = new LinkedHashMap<>();
 
   /** Empty for an append stream. */
@@ -56,10 +66,14 @@ final class StreamTable {
   /** Set by {@link #checkDefinition}. */
   private @Nullable String primaryKeyName;
 
-  StreamTable(String schema, OutputSchema<?> stream, int streamIndex) {
+  StreamTable(String schema, OutputSchema<?> stream, boolean hasWriters) {
     checkUnreservedName(stream.name());
-    table = Identifiers.quoteTable(schema, stream.name());
-    temporaryTable = "pg_temp.weir_upserts_" + streamIndex;
+    boolean isVersioned = hasWriters && stream.isUpsert();
+    visibleTable = Identifiers.quoteTable(schema, stream.name());
+    table =
+        isVersioned
+            ? Identifiers.quoteTable(schema, RowVersions.TABLE_PREFIX + stream.name())
+            : visibleTable;
     for (Column<?> column : stream.format().columns()) {
       checkUnreservedName(column.name());
       typesByColumn.put(column.name(), getSqlType(column));
@@ -72,7 +86,14 @@ final class StreamTable {
         stream.isUpsert() ? stream.keyColumns().stream().map(Column::name).toList() : List.of();
     columnList = typesByColumn.keySet().stream().map(Identifiers::quoteName).collect(joining(", "));
     keyList = keyColumns.stream().map(Identifiers::quoteName).collect(joining(", "));
-    String lastRowQuery =
+    versions = isVersioned ? new RowVersions(table, visibleTable, typesByColumn, keyColumns) : null;
+    temporaryColumns =
+        formatColumnDefinitions(typesByColumn, typesByColumn.keySet())
+            + (hasDeletes ? ", weir_deleted boolean" : "");
+    // A pooler's backend keeps the tables of other jobs and versions.
+    temporaryTable =
+        "pg_temp." + quoteName("weir_" + UUID.nameUUIDFromBytes(temporaryColumns.getBytes(UTF_8)));
+    lastRowQuery =
         "SELECT DISTINCT ON (%1$s) %2$s FROM %3$s ORDER BY %1$s, weir_row_index DESC"
             .formatted(keyList, formatCopyColumns(), temporaryTable);
     upsertQuery =
@@ -97,7 +118,8 @@ final class StreamTable {
   }
 
   /** Creates the table, or halts unless the existing one accepts this stream. */
-  void prepareTable(Database database) throws SQLException {
+  void prepareTable(Database database, ProgressTable progress) throws SQLException {
+    checkLayout(database);
     if (database.hasTable(table)) {
       checkDefinition(database);
       checkNoOtherRequiredColumn(database);
@@ -105,13 +127,57 @@ final class StreamTable {
     } else {
       database.executeStatement(formatCreateStatement());
     }
+    if (versions != null) versions.prepareView(database, progress);
+  }
+
+  private void checkLayout(Database database) throws SQLException {
+    List<String> kinds =
+        database.queryValues(
+            "SELECT relkind FROM pg_class WHERE oid = to_regclass(?)", visibleTable);
+    if (!isUpsert() || kinds.isEmpty() || kinds.contains("v") == (versions != null)) return;
+    throw new JobHaltedException(
+        "%s is a %s, so the option writers must be %s. To change that, add a sink with another schema."
+            .formatted(
+                visibleTable,
+                versions == null ? "view" : "table",
+                versions == null ? "2 or more" : "1"));
+  }
+
+  boolean isVersioned() {
+    return versions != null;
+  }
+
+  RowVersions getVersions() {
+    return Objects.requireNonNull(versions);
+  }
+
+  private Map<String, String> listStoredColumns() {
+    Map<String, String> types = new LinkedHashMap<>(typesByColumn);
+    if (versions != null) types.putAll(versions.listAddedColumns());
+    return types;
   }
 
   private String formatCreateStatement() {
+    if (versions != null) {
+      Set<String> nullableNames = new HashSet<>(listStoredColumns().keySet());
+      keyColumns.forEach(nullableNames::remove);
+      return "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s); %s"
+          .formatted(
+              table,
+              formatColumnDefinitions(listStoredColumns(), nullableNames),
+              keyList,
+              UPSERT_FILL_FACTOR,
+              versions.formatIndexStatement());
+    }
     return isUpsert()
         ? "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = %s)"
-            .formatted(table, formatColumnDefinitions(nullableColumns), keyList, UPSERT_FILL_FACTOR)
-        : "CREATE TABLE %s (%s)".formatted(table, formatColumnDefinitions(nullableColumns));
+            .formatted(
+                table,
+                formatColumnDefinitions(typesByColumn, nullableColumns),
+                keyList,
+                UPSERT_FILL_FACTOR)
+        : "CREATE TABLE %s (%s)"
+            .formatted(table, formatColumnDefinitions(typesByColumn, nullableColumns));
   }
 
   /**
@@ -119,6 +185,7 @@ final class StreamTable {
    */
   void checkContinuation(Database database, List<String> savedKey, boolean hasCommit)
       throws SQLException {
+    checkLayout(database);
     if (!database.hasTable(table)) {
       if (!hasCommit) return;
       throw new JobHaltedException(
@@ -137,9 +204,9 @@ final class StreamTable {
   void checkNoForeignRows(Database database, ProgressTable progress) throws SQLException {
     // The query for rows locks every partition, so only a schema without a commit record runs it.
     // The record is read again, because the rows may be those of a concurrent first commit.
-    if (!database.hasTable(table)
+    if (!database.hasTable(visibleTable)
         || progress.readLastCommit().isPresent()
-        || database.queryValues("SELECT 1 FROM " + table + " LIMIT 1").isEmpty()
+        || database.queryValues("SELECT 1 FROM " + visibleTable + " LIMIT 1").isEmpty()
         || progress.readLastCommit().isPresent()) {
       return;
     }
@@ -169,14 +236,11 @@ final class StreamTable {
             .getFirst();
   }
 
-  /** Prepares the connection for {@link #mergeUpserts}. */
+  /** Prepares the open transaction for {@link #mergeUpserts}. */
   void createTemporaryTable(Database database) throws SQLException {
     database.executeStatement(
-        "CREATE TEMPORARY TABLE %s (%s%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
-            .formatted(
-                temporaryTable,
-                formatColumnDefinitions(typesByColumn.keySet()),
-                hasDeletes ? ", weir_deleted boolean" : ""));
+        "CREATE TEMPORARY TABLE IF NOT EXISTS %s (%s, weir_row_index bigint GENERATED ALWAYS AS IDENTITY (CACHE 100000))"
+            .formatted(temporaryTable, temporaryColumns));
   }
 
   String formatCopyStatement() {
@@ -213,6 +277,31 @@ final class StreamTable {
     database.executeStatement("TRUNCATE " + temporaryTable);
   }
 
+  /**
+   * Moves the temporary rows into the versioned table, and commits. A fenced session writes
+   * nothing, and cannot commit its checkpoint either. That commit makes this one durable.
+   */
+  void commitVersions(Database writer, ProgressTable progress) throws SQLException {
+    String query =
+        "SELECT %s, %s FROM (%s) last WHERE %s"
+            .formatted(
+                columnList,
+                hasDeletes ? "weir_deleted" : "false",
+                lastRowQuery,
+                progress.formatOwnerCondition());
+    writer.commitTransaction(
+        String.join(
+            ";",
+            "SET LOCAL synchronous_commit = off",
+            progress.formatWriterLock(),
+            getVersions()
+                .formatMergeStatement(
+                    query,
+                    quoteName(Objects.requireNonNull(primaryKeyName)),
+                    progress.getPublishedCheckpoint()),
+            "TRUNCATE " + temporaryTable));
+  }
+
   /** Returns the name and the type of each column. */
   List<String> listExistingColumns(Database database) throws SQLException {
     return database.queryValues(
@@ -228,12 +317,13 @@ final class StreamTable {
     List<String> existingColumns = listExistingColumns(database);
     checkNoTextTimes(existingColumns);
     List<String> missingColumns = new ArrayList<>();
-    typesByColumn.forEach(
-        (name, type) -> {
-          if (!existingColumns.contains(name + " " + type)) {
-            missingColumns.add(quoteName(name) + " " + type);
-          }
-        });
+    listStoredColumns()
+        .forEach(
+            (name, type) -> {
+              if (!existingColumns.contains(name + " " + type)) {
+                missingColumns.add(quoteName(name) + " " + type);
+              }
+            });
     if (missingColumns.isEmpty()) return;
     throw new JobHaltedException(
         "Table %s lacks the column %s. Add or convert it with ALTER TABLE, or choose another schema."
@@ -380,8 +470,9 @@ final class StreamTable {
             .formatted(table, descriptions.getFirst()));
   }
 
-  private String formatColumnDefinitions(Set<String> nullableNames) {
-    return typesByColumn.entrySet().stream()
+  private static String formatColumnDefinitions(
+      Map<String, String> types, Set<String> nullableNames) {
+    return types.entrySet().stream()
         .map(
             column ->
                 quoteName(column.getKey())

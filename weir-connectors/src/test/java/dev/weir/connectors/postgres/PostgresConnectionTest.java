@@ -43,8 +43,8 @@ class PostgresConnectionTest {
           COPY texts TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test \
           -keyout server.key -out server.crt'
           """);
-      database.executeStatement("ALTER SYSTEM SET ssl = on");
-      database.executeStatement("SELECT pg_reload_conf()");
+      server.changeSetting("ssl", "on");
+
       Polling.waitUntil(() -> database.queryValues("SHOW ssl"), List.of("on")::equals, TIMEOUT);
     }
   }

@@ -19,7 +19,7 @@ class PostgresLocationTest {
                 "postgresql://a%40b@[::1]:6432/my%3Fdb?schema=x+y&sslmode=verify-full"))
         .isEqualTo(
             new PostgresLocation(
-                "a@b", "[::1]", 6432, "my?db", "x+y", Map.of("sslmode", "verify-full")));
+                "a@b", "[::1]", 6432, "my?db", "x+y", 1, Map.of("sslmode", "verify-full")));
     assertThat(PostgresLocation.parseLocation("postgresql://weir@db_1/bills").describeLocation())
         .isEqualTo("postgresql://weir@db_1:5432/bills?schema=public");
   }

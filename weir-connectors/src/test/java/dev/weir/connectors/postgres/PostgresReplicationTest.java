@@ -59,7 +59,7 @@ class PostgresReplicationTest {
       assertThat(sink.readLastCommit()).contains(createCommit(1));
       assertUnconfirmed(cancelReplicationWait(database, () -> sink.openSession(createContext(1))));
 
-      setStandbyNames(database, "");
+      setStandbyNames("");
       try (SinkSession nextSession = sink.openSession(createContext(1))) {
         assertThat(nextSession.getLastCommit()).contains(createCommit(1));
       }
@@ -85,7 +85,7 @@ class PostgresReplicationTest {
 
   /** The server applies the setting in the background, so this writes until a commit waits. */
   private void requireStandby(Database database) throws Exception {
-    setStandbyNames(database, "absent");
+    setStandbyNames("absent");
     FutureTask<Boolean> writer =
         startCall(
             () -> {
@@ -97,9 +97,8 @@ class PostgresReplicationTest {
     assertThatThrownBy(writer::get).hasCauseInstanceOf(SQLException.class);
   }
 
-  private static void setStandbyNames(Database database, String names) throws SQLException {
-    database.executeStatement("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
-    database.executeStatement("SELECT pg_reload_conf()");
+  private void setStandbyNames(String names) throws SQLException {
+    server.changeSetting("synchronous_standby_names", names);
   }
 
   private static FutureTask<?> cancelReplicationWait(Database database, Callable<?> call)

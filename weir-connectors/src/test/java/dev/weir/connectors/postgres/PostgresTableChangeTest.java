@@ -328,8 +328,8 @@ class PostgresTableChangeTest {
 
   /** The server signals every backend before it starts a new one with the new value. */
   private void reloadSynchronousCommit(String value) throws Exception {
-    database.executeStatement("ALTER SYSTEM SET synchronous_commit = " + value);
-    database.executeStatement("SELECT pg_reload_conf()");
+    server.changeSetting("synchronous_commit", value);
+
     Polling.waitUntil(
         () -> {
           try (Database other = Database.openConnection(location, server.getPassword())) {
