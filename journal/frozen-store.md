@@ -91,3 +91,18 @@ Only the store can shorten that.
 
 The upload of 20 MB makes each server receive 5 MB, which takes 0.2 s at 25 MB/s. The rare uploads of several seconds were not reproduced; MinIO empties its trash
 every five minutes, which no run here lasted.
+
+## Probes and hedges on a busy store
+
+The [timeline](time-breakdown.md) of 128 workers had 14,944 `HEAD` requests for 15,724 uploads, which was first read as hedging. It was mostly the monitor:
+9,525 of them went to the server of a request that was less than 1 s old. With 16 endpoints, each one's latest response is usually older than that, so any attempt in flight made it overdue.
+Now only the wait of an attempt counts. An idle endpoint that falls silent is therefore probed up to 1 s later; a hedged request still has it probed at its hedge delay.
+
+The timeline omits abandoned requests, so hedges were inferred from a replay of `HedgePolicy` on each worker's latencies:
+
+| Latency of the hedge's probe | Hedges that won | Hedges that sent a body and lost | Share of the 35 GB |
+| --- | --- | --- | --- |
+| Below 100 ms | 680 | 327 | 5.6% |
+| 100 ms or more | 40 | 55 | 1.0% |
+
+Two thirds of them won, most in about 50 ms, because the probe is answered only when the burst has passed. Dropping a hedge after a slow probe would save 1% of the bytes, so hedging is unchanged.

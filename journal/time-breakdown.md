@@ -97,7 +97,7 @@ The producers waited for all replicas, but used no transaction, and their topic 
 - **Shard writes: a slow broker.** The last writers had the median row count and idle cores. They waited for one of a few brokers, as leader or follower: one was 80% busy where others were 40%, and others lost 35 to 55% of their time.
   Single confirming requests took 1 to 4 s. A shard takes 10 to 20 requests in sequence. Weir reaches 28 to 48% of the plain producers' rate, so the brokers alone are not the limit.
 - **Alignment and copy: a slow worker.** One machine, with 60 to 80% withheld, was last in 6 of 10 steady checkpoints. It had the median number of records, and was not excluded.
-- **Upload: the store.** No worker or server was last often. The median upload is as slow as a plain one, and a close needs 1.3 s of the store's whole rate. In steady state 70% of the uploads began a hedge, which made 12% more uploads.
+- **Upload: the store.** No worker or server was last often. The median upload is as slow as a plain one, and a close needs 1.3 s of the store's whole rate. The many `HEAD` requests were [probes, not hedges](frozen-store.md).
 - **Fencing during a publication: one worker's serial requests,** with two gaps of 3.9 and 2.8 s, before it initialized the producer.
 
 The machines mostly wait, so the gains are in coordination. The commit is 450 ms of serial requests, during which nothing is written. In 44% of the steady writes, the writer first asks all 40 brokers for metadata,

@@ -47,6 +47,7 @@ final class S3Attempt {
   private final S3Endpoint endpoint;
   private final int index;
   private final int timeoutDoublingCount;
+  private final long creationNanos = System.nanoTime();
   private volatile @Nullable HttpUriRequest currentRequest;
   private volatile @Nullable String abortReason;
 
@@ -59,6 +60,10 @@ final class S3Attempt {
 
   int getIndex() {
     return index;
+  }
+
+  boolean isCreatedBefore(long nanos) {
+    return creationNanos - nanos < 0;
   }
 
   /** Closes the connection of the current request, and fails each later one. */

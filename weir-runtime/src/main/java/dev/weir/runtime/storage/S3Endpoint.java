@@ -67,6 +67,14 @@ final class S3Endpoint implements AutoCloseable {
     return !attempts.isEmpty();
   }
 
+  /**
+   * Returns whether an attempt has been in flight since {@code startNanos} without any response.
+   */
+  boolean isOverdueSince(long startNanos) {
+    return !hasRespondedSince(startNanos)
+        && attempts.stream().anyMatch(attempt -> attempt.isCreatedBefore(startNanos));
+  }
+
   /** Closes the connection of each attempt whose index is below {@code indexLimit}. */
   void abortAttempts(int indexLimit) {
     for (S3Attempt attempt : attempts) {

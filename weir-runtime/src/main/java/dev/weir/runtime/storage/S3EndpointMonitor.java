@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class S3EndpointMonitor implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
-  /** An endpoint with attempts in flight is probed after this time without a response. */
+  /** An endpoint is probed once an attempt has waited this long, if it has sent no response. */
   private static final Duration PROBE_DELAY = Duration.ofSeconds(1);
 
   private record Outage(long startNanos, String endpointName) {}
@@ -71,8 +71,7 @@ final class S3EndpointMonitor implements AutoCloseable {
       endpoint.getConnections().closeExpiredConnections();
       if (endpoint.hasRespondedSince(probeNanos)) failedProbeCount = 0;
       probeNanos = System.nanoTime();
-      boolean isOverdue =
-          endpoint.hasAttempts() && !endpoint.hasRespondedSince(probeNanos - PROBE_DELAY.toNanos());
+      boolean isOverdue = endpoint.isOverdueSince(probeNanos - PROBE_DELAY.toNanos());
       if (!isOverdue && !endpoint.isFailing() && !endpoint.isSuspected()) continue;
       prober.accept(endpoint);
       if (endpoint.hasRespondedSince(probeNanos)) continue;

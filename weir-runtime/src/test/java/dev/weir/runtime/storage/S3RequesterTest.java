@@ -230,6 +230,18 @@ class S3RequesterTest {
     }
   }
 
+  /** With many endpoints, the latest response of each is usually older than the probe delay. */
+  @Test
+  void countsOnlyTheWaitOfAnAttemptTowardsAProbe() throws Exception {
+    try (S3Clients clients = createClients(first)) {
+      S3Endpoint endpoint = clients.endpoints().getFirst();
+      long idleNanos = System.nanoTime();
+      endpoint.beginAttempt(new S3Attempt(endpoint, 0, 0));
+      assertThat(endpoint.isOverdueSince(idleNanos)).isFalse();
+      assertThat(endpoint.isOverdueSince(System.nanoTime() + 1)).isTrue();
+    }
+  }
+
   @Test
   void waitsWhileAllEndpointsAreSilentAndMovesToTheFirstThatResponds() throws Exception {
     first.requestGate = new CompletableFuture<>();
@@ -355,21 +367,24 @@ class S3RequesterTest {
   }
 
   private static S3Requester createRequester(MockEndpoint... endpoints) throws IOException {
+    S3Clients clients = createClients(endpoints);
+    return S3ObjectStore.createRequester(
+        clients, new S3Router(clients.endpoints(), null, "weir"), "");
+  }
+
+  private static S3Clients createClients(MockEndpoint... endpoints) throws IOException {
     String urls =
         Stream.of(endpoints)
             .map(endpoint -> "http://127.0.0.1:" + endpoint.server.getAddress().getPort())
             .collect(Collectors.joining(","));
-    S3Clients clients =
-        S3Clients.createClients(
-            Map.of(
-                "WEIR_S3_ENDPOINTS",
-                urls,
-                "AWS_ACCESS_KEY_ID",
-                "test",
-                "AWS_SECRET_ACCESS_KEY",
-                "test"),
-            "weir");
-    return S3ObjectStore.createRequester(
-        clients, new S3Router(clients.endpoints(), null, "weir"), "");
+    return S3Clients.createClients(
+        Map.of(
+            "WEIR_S3_ENDPOINTS",
+            urls,
+            "AWS_ACCESS_KEY_ID",
+            "test",
+            "AWS_SECRET_ACCESS_KEY",
+            "test"),
+        "weir");
   }
 }
