@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -50,7 +50,15 @@ public final class CommittedRecordReader {
   }
 
   /** The offsets from {@code startOffset} up to, but excluding, {@code endOffset}. */
-  public record OffsetRange(long startOffset, long endOffset) {}
+  public record OffsetRange(long startOffset, long endOffset) {
+    /** Returns the last {@code offsetCount} offsets, or all if there are fewer. */
+    OffsetRange getTail(long offsetCount) {
+      return new OffsetRange(Math.max(startOffset, endOffset - offsetCount), endOffset);
+    }
+  }
+
+  /** The producer of a batch, and the offset that follows the batch. */
+  public record BatchEnd(ProducerIdentity producer, long nextOffset) {}
 
   private final RetryingClient client;
 
@@ -166,36 +174,60 @@ public final class CommittedRecordReader {
         .next();
   }
 
-  /** Returns the last batch of a committed transaction. It does not wait for open ones. */
-  public Optional<RecordBatch> findLastCommittedBatch(
-      TopicPartition partition, long endOffset, Predicate<RecordBatch> filter) throws IOException {
-    long logStartOffset = endOffset == 0 ? 0 : readStartOffset(partition);
-    List<RecordBatch> committedBatches = new ArrayList<>();
-    long startOffset = endOffset;
-    for (long offsetCount = TAIL_OFFSET_COUNT;
-        committedBatches.isEmpty() && startOffset > logStartOffset;
-        offsetCount *= 4) {
-      startOffset = Math.max(logStartOffset, endOffset - offsetCount);
-      Map<Long, RecordBatch> openBatchesByProducerId = new HashMap<>();
-      visitBatches(
-          partition,
-          startOffset,
-          endOffset,
-          IsolationLevel.READ_UNCOMMITTED,
-          (batch, _) -> {
-            if (!batch.isControlBatch()) {
-              openBatchesByProducerId.put(batch.producerId(), batch);
-              return;
-            }
-            RecordBatch lastBatch = openBatchesByProducerId.remove(batch.producerId());
-            if (lastBatch != null
-                && isMarker(batch, ControlRecordType.COMMIT)
-                && filter.test(lastBatch)) {
-              committedBatches.add(lastBatch);
-            }
-          });
+  /**
+   * Returns for each partition the last batch of a committed transaction that {@code filter}
+   * accepts, before its entry in {@code endOffsets}. It reads all partitions at the same time, and
+   * does not wait for open transactions.
+   */
+  public Map<TopicPartition, BatchEnd> findLastCommittedBatches(
+      Map<TopicPartition, Long> endOffsets, Predicate<RecordBatch> filter) throws IOException {
+    Map<TopicPartition, OffsetRange> logRanges = new HashMap<>();
+    readStartOffsets(
+            endOffsets.entrySet().stream()
+                .filter(end -> end.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .toList())
+        .forEach(
+            (partition, startOffset) ->
+                logRanges.put(
+                    partition,
+                    new OffsetRange(
+                        startOffset, Objects.requireNonNull(endOffsets.get(partition)))));
+    Map<TopicPartition, BatchEnd> lastBatches = new HashMap<>();
+    for (long offsetCount = TAIL_OFFSET_COUNT; !logRanges.isEmpty(); offsetCount *= 4) {
+      Map<TopicPartition, OffsetRange> tails = new HashMap<>();
+      Map<TopicPartition, BatchMatcher> trackers = new HashMap<>();
+      for (var log : logRanges.entrySet()) {
+        tails.put(log.getKey(), log.getValue().getTail(offsetCount));
+        trackers.put(
+            log.getKey(), createCommitTracker(filter, end -> lastBatches.put(log.getKey(), end)));
+      }
+      var _ =
+          findBatches(
+              tails,
+              IsolationLevel.READ_UNCOMMITTED,
+              partition -> Objects.requireNonNull(trackers.get(partition)));
+      logRanges.entrySet().removeAll(tails.entrySet());
+      logRanges.keySet().removeAll(lastBatches.keySet());
     }
-    return committedBatches.reversed().stream().findFirst();
+    return lastBatches;
+  }
+
+  /** Matches no batch, and passes the end of each committed transaction to {@code endHandler}. */
+  private static BatchMatcher createCommitTracker(
+      Predicate<RecordBatch> filter, Consumer<BatchEnd> endHandler) {
+    Map<Long, BatchEnd> openEndsByProducerId = new HashMap<>();
+    return (batch, _) -> {
+      BatchEnd end = openEndsByProducerId.remove(batch.producerId());
+      if (!batch.isControlBatch() && filter.test(batch)) {
+        openEndsByProducerId.put(
+            batch.producerId(),
+            new BatchEnd(ProducerIdentity.readIdentity(batch), batch.nextOffset()));
+      } else if (end != null && isMarker(batch, ControlRecordType.COMMIT)) {
+        endHandler.accept(end);
+      }
+      return false;
+    };
   }
 
   /** Is like {@link #findBatch}, but returns every batch that {@code matcher} accepts. */
@@ -207,25 +239,6 @@ public final class CommittedRecordReader {
       BatchMatcher matcher)
       throws IOException {
     List<RecordBatch> batches = new ArrayList<>();
-    visitBatches(
-        partition,
-        startOffset,
-        endOffset,
-        isolation,
-        (batch, isVisible) -> {
-          if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
-        });
-    return batches;
-  }
-
-  /** Is like {@link #findBatch}, but passes each batch and its visibility to {@code visitor}. */
-  private void visitBatches(
-      TopicPartition partition,
-      long startOffset,
-      long endOffset,
-      IsolationLevel isolation,
-      BiConsumer<RecordBatch, Boolean> visitor)
-      throws IOException {
     var _ =
         findBatch(
             partition,
@@ -233,9 +246,10 @@ public final class CommittedRecordReader {
             endOffset,
             isolation,
             (batch, isVisible) -> {
-              visitor.accept(batch, isVisible);
+              if (matcher.matchesBatch(batch, isVisible)) batches.add(batch);
               return false;
             });
+    return batches;
   }
 
   /**

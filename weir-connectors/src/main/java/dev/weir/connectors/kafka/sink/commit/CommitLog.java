@@ -7,7 +7,9 @@ import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.IsolationLevel;
@@ -113,14 +115,18 @@ public final class CommitLog {
 
   /**
    * Returns whether {@code producer} has a committed record, given that its transaction has a row
-   * at {@code rowOffset} of {@code rowPartition}.
+   * at each of {@code rowOffsets}.
    */
-  public boolean hasCommitOf(ProducerIdentity producer, TopicPartition rowPartition, long rowOffset)
+  public boolean hasCommitOf(ProducerIdentity producer, Map<TopicPartition, Long> rowOffsets)
       throws IOException {
     Optional<CommitEntry> entry = findLastStableCommit();
-    while (entry.isPresent() && entry.get().isAfterOffset(rowPartition, rowOffset)) {
-      if (entry.get().producer().equals(producer)) return true;
-      entry = findLastCommit(entry.get().offset());
+    Map<TopicPartition, Long> earlierRows = new HashMap<>(rowOffsets);
+    while (entry.isPresent()) {
+      CommitEntry current = entry.get();
+      earlierRows.entrySet().removeIf(row -> !current.isAfterOffset(row.getKey(), row.getValue()));
+      if (earlierRows.isEmpty()) return false;
+      if (current.producer().equals(producer)) return true;
+      entry = findLastCommit(current.offset());
     }
     return false;
   }

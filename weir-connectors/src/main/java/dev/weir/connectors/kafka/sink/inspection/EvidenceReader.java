@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.inspection;
 
 import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.BatchEnd;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -151,13 +152,13 @@ final class EvidenceReader {
     if (position.isPresent()) return position.get().endOffset();
     // A partition's committed rows are in checkpoint order.
     long checkpoint = previous.get().commit().checkpoint();
-    return reader
-        .findLastCommittedBatch(
-            partition,
-            endOffset,
-            batch -> RecordEncoder.readCheckpoint(batch).orElse(Long.MAX_VALUE) <= checkpoint)
-        .map(RecordBatch::nextOffset)
-        .orElse(0L);
+    BatchEnd end =
+        reader
+            .findLastCommittedBatches(
+                Map.of(partition, endOffset),
+                batch -> RecordEncoder.readCheckpoint(batch).orElse(Long.MAX_VALUE) <= checkpoint)
+            .get(partition);
+    return end == null ? 0 : end.nextOffset();
   }
 
   private static long getEndOffset(Optional<CommitEntry> entry) {

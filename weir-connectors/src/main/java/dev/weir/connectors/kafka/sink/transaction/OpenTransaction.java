@@ -12,9 +12,11 @@ import dev.weir.connectors.kafka.sink.commit.RowPosition;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
@@ -101,22 +103,17 @@ final class OpenTransaction {
 
   /** Returns whether another partition has committed it, so that consumers may have read rows. */
   boolean isPartlyCommitted() throws IOException {
-    for (var end : reader.readLogEnds(endedPartitions).entrySet()) {
-      if (reader
-          .findLastCommittedBatch(end.getKey(), end.getValue().offset(), _ -> true)
-          .filter(producer::hasWritten)
-          .isPresent()) {
-        return true;
-      }
-    }
+    Map<TopicPartition, Long> endOffsets =
+        reader.readEndOffsets(endedPartitions, IsolationLevel.READ_UNCOMMITTED);
+    if (reader.findLastCommittedBatches(endOffsets, _ -> true).values().stream()
+        .anyMatch(end -> end.producer().equals(producer))) return true;
     // The other partitions may have committed later transactions since.
-    for (PartitionProducer entry : openPartitions) {
-      if (commitLog.hasCommitOf(
-          producer, entry.partition(), entry.state().currentTxnStartOffset())) {
-        return true;
-      }
-    }
-    return false;
+    return commitLog.hasCommitOf(
+        producer,
+        openPartitions.stream()
+            .collect(
+                Collectors.toMap(
+                    PartitionProducer::partition, entry -> entry.state().currentTxnStartOffset())));
   }
 
   /**
