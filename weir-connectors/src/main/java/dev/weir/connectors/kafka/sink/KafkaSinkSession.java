@@ -10,6 +10,7 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.sink.chunk.BatchBuilder;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.EndsAndMarkers;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -355,10 +356,16 @@ final class KafkaSinkSession implements SinkSession {
                 .formatted(commit.checkpoint()));
       }
       plan.keyChecks().values().forEach(KeyCountCheck::checkKeyCount);
+      EndsAndMarkers logs =
+          inspector.readEndsAndMarkers(state.lastCommit().filter(_ -> plan.hasCommitRecord()));
       RowLossDetector.PreparedCommit prepared =
           lossDetector.prepareCommit(
-              commit.checkpoint(), plan.missingRowCounts(), coordinator::readProducerId);
-      if (!prepared.sharedEndOffsets().isEmpty()) {
+              commit.checkpoint(),
+              plan.missingRowCounts(),
+              logs.ends(),
+              coordinator::readProducerId);
+      boolean hasOtherRecords = !prepared.sharedEndOffsets().isEmpty();
+      if (hasOtherRecords) {
         OtherTransactions.awaitTransactions(
             client, prepared.sharedEndOffsets(), coordinator.readProducerId());
       }
@@ -366,7 +373,8 @@ final class KafkaSinkSession implements SinkSession {
       if (plan.hasCommitRecord()) {
         // A truncated transaction log can grant this session's epoch again, after an abort.
         if (state.lastCommit().isPresent()) {
-          inspector.checkPublishedRows(state.lastCommit().get());
+          inspector.checkPublishedRows(
+              state.lastCommit().get(), hasOtherRecords ? Map.of() : logs.markers());
         }
         recordOffset =
             writeCommitRecord(

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.sink.client;
 
 import dev.weir.connectors.kafka.NativeCodecs;
+import dev.weir.connectors.kafka.PendingResponse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,6 +60,11 @@ public final class CommittedRecordReader {
 
   /** The producer of a batch, and the offset that follows the batch. */
   public record BatchEnd(ProducerIdentity producer, long nextOffset) {}
+
+  /** The results of {@link #readLogEnds} and {@link #readMarkers}. */
+  public record EndsAndMarkers(
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends,
+      Map<TopicPartition, RecordBatch> markers) {}
 
   private final RetryingClient client;
 
@@ -128,32 +134,55 @@ public final class CommittedRecordReader {
    */
   public Map<TopicPartition, RecordBatch> readMarkers(
       Map<TopicPartition, Long> offsets, boolean awaitsMarkers) throws IOException {
+    return client.executeWithRetries(
+        "read transaction markers",
+        () -> receiveMarkers(requestMarkers(offsets, awaitsMarkers), awaitsMarkers));
+  }
+
+  /** Combines {@link #readLogEnds} and {@link #readMarkers} in one round trip, without a wait. */
+  public EndsAndMarkers readEndsAndMarkers(
+      List<TopicPartition> partitions, Map<TopicPartition, Long> markerOffsets) throws IOException {
+    return client.executeWithRetries(
+        "list the offsets and read the transaction markers of the output",
+        () -> {
+          var ends =
+              requestOffsets(
+                  partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+          var markers = requestMarkers(markerOffsets, /* awaitsMarkers= */ false);
+          return new EndsAndMarkers(
+              receiveOffsets(ends), receiveMarkers(markers, /* needsStableOffset= */ false));
+        });
+  }
+
+  /** A broker would not delay a {@code READ_COMMITTED} fetch beyond the last stable offset. */
+  private List<PendingResponse<FetchResponse>> requestMarkers(
+      Map<TopicPartition, Long> offsets, boolean awaitsMarkers) throws IOException {
+    return client.sendToLeaders(
+        offsets.keySet(),
+        group ->
+            FetchRequest.Builder.forConsumer(
+                MAX_FETCH_VERSION,
+                awaitsMarkers ? MAX_FETCH_WAIT_MILLIS : 0,
+                awaitsMarkers ? group.size() * MARKER_BYTES : 0,
+                createPositions(group, offsets, 2 * MARKER_BYTES)),
+        FetchResponse.class);
+  }
+
+  private Map<TopicPartition, RecordBatch> receiveMarkers(
+      List<PendingResponse<FetchResponse>> requests, boolean needsStableOffset) throws IOException {
     Map<TopicPartition, RecordBatch> markers = new HashMap<>();
-    for (FetchResponse response :
-        client.executeWithRetries(
-            "read transaction markers",
-            () ->
-                client.executeOnLeaders(
-                    offsets.keySet(),
-                    group -> createMarkerFetch(group, offsets, awaitsMarkers),
-                    FetchResponse.class))) {
+    for (FetchResponse response : client.awaitResponses(requests)) {
       for (var fetched : response.responseData(Map.of(), MAX_FETCH_VERSION).entrySet()) {
         var batches = FetchResponse.recordsOrFail(fetched.getValue()).batchIterator();
-        if (batches.hasNext() && batches.peek().isControlBatch()) {
+        if (batches.hasNext()
+            && batches.peek().isControlBatch()
+            && (!needsStableOffset
+                || fetched.getValue().lastStableOffset() >= batches.peek().nextOffset())) {
           markers.put(fetched.getKey(), batches.next());
         }
       }
     }
     return markers;
-  }
-
-  private FetchRequest.Builder createMarkerFetch(
-      List<TopicPartition> partitions, Map<TopicPartition, Long> offsets, boolean awaitsMarkers) {
-    var positions = createPositions(partitions, offsets, 2 * MARKER_BYTES);
-    if (!awaitsMarkers) return FetchRequest.Builder.forConsumer(MAX_FETCH_VERSION, 0, 0, positions);
-    return FetchRequest.Builder.forConsumer(
-            MAX_FETCH_VERSION, MAX_FETCH_WAIT_MILLIS, partitions.size() * MARKER_BYTES, positions)
-        .isolationLevel(IsolationLevel.READ_COMMITTED);
   }
 
   /** Compaction can leave a control batch without its marker. */
@@ -388,22 +417,30 @@ public final class CommittedRecordReader {
     if (partitions.isEmpty()) return Map.of();
     return client.executeWithRetries(
         "list the offsets of " + partitions.getFirst().topic(),
-        () -> {
-          Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
-          for (ListOffsetsResponse response :
-              client.executeOnLeaders(
-                  partitions,
-                  group -> createOffsetQuery(group, timestamp, isolation),
-                  ListOffsetsResponse.class)) {
-            KafkaErrors.checkResponse(response);
-            for (var topic : response.topics()) {
-              for (var result : topic.partitions()) {
-                offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
-              }
-            }
-          }
-          return offsets;
-        });
+        () -> receiveOffsets(requestOffsets(partitions, timestamp, isolation)));
+  }
+
+  private List<PendingResponse<ListOffsetsResponse>> requestOffsets(
+      List<TopicPartition> partitions, long timestamp, IsolationLevel isolation)
+      throws IOException {
+    return client.sendToLeaders(
+        partitions,
+        group -> createOffsetQuery(group, timestamp, isolation),
+        ListOffsetsResponse.class);
+  }
+
+  private Map<TopicPartition, ListOffsetsPartitionResponse> receiveOffsets(
+      List<PendingResponse<ListOffsetsResponse>> requests) throws IOException {
+    Map<TopicPartition, ListOffsetsPartitionResponse> offsets = new HashMap<>();
+    for (ListOffsetsResponse response : client.awaitResponses(requests)) {
+      KafkaErrors.checkResponse(response);
+      for (var topic : response.topics()) {
+        for (var result : topic.partitions()) {
+          offsets.put(new TopicPartition(topic.name(), result.partitionIndex()), result);
+        }
+      }
+    }
+    return offsets;
   }
 
   private ListOffsetsRequest.Builder createOffsetQuery(

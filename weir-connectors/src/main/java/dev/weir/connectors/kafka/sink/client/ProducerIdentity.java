@@ -8,10 +8,6 @@ public record ProducerIdentity(long id, short epoch) {
     return new ProducerIdentity(batch.producerId(), batch.producerEpoch());
   }
 
-  public boolean hasWritten(RecordBatch batch) {
-    return equals(readIdentity(batch));
-  }
-
   /** A transaction's marker has its epoch or the next, which no transaction uses. */
   public boolean isEndedBy(ProducerIdentity marker) {
     return marker.id == id && (marker.epoch == epoch || marker.epoch == epoch + 1);

@@ -157,6 +157,17 @@ public final class RetryingClient implements AutoCloseable {
       Function<List<TopicPartition>, AbstractRequest.Builder<?>> requestFactory,
       Class<R> responseType)
       throws IOException {
+    return awaitResponses(sendToLeaders(partitions, requestFactory, responseType));
+  }
+
+  /**
+   * Is the first half of {@link #executeOnLeaders}, so that further requests can follow at once.
+   */
+  <R extends AbstractResponse> List<PendingResponse<R>> sendToLeaders(
+      Collection<TopicPartition> partitions,
+      Function<List<TopicPartition>, AbstractRequest.Builder<?>> requestFactory,
+      Class<R> responseType)
+      throws IOException {
     List<PendingResponse<R>> requests = new ArrayList<>();
     groupByLeader(partitions)
         .forEach(
@@ -164,6 +175,11 @@ public final class RetryingClient implements AutoCloseable {
                 requests.add(
                     client.sendRequest(
                         leader, requestFactory.apply(group), responseType, REQUEST_TIMEOUT)));
+    return requests;
+  }
+
+  <R extends AbstractResponse> List<R> awaitResponses(List<PendingResponse<R>> requests)
+      throws IOException {
     List<R> responses = new ArrayList<>();
     for (PendingResponse<R> request : requests) responses.add(awaitResponse(request));
     return responses;

@@ -107,16 +107,17 @@ public final class RowLossDetector {
    * Checks the positions of the previous commit, and the rows of {@code nextCheckpoint}, which are
    * written. After an exception, or if the commit fails, this object must not be used.
    *
+   * @param ends were read after the writes
    * @param producerIdReader returns the producer id of those rows
    */
   public PreparedCommit prepareCommit(
       long nextCheckpoint,
       Map<TopicPartition, Long> rowCounts,
+      Map<TopicPartition, ListOffsetsPartitionResponse> ends,
       RetryingClient.Attempt<Long> producerIdReader)
       throws IOException {
     Map<String, RowPosition> previousPositions = positions;
     Map<TopicPartition, ListOffsetsPartitionResponse> previousEnds = checkedEnds;
-    Map<TopicPartition, ListOffsetsPartitionResponse> ends = reader.readLogEnds(partitions);
     if (partitions.stream()
         .allMatch(
             partition ->

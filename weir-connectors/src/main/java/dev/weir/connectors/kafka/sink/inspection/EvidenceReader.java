@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink.inspection;
 import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.BatchEnd;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.EndsAndMarkers;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.OffsetRange;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PublicationEvidence} of an output. It decides nothing. */
 final class EvidenceReader {
@@ -88,29 +90,51 @@ final class EvidenceReader {
         endOffsets);
   }
 
-  private List<TopicPartition> listPartitionsWithoutMarker(CommitEntry entry, boolean awaitsMarkers)
-      throws IOException {
-    List<TopicPartition> partitionsWithRows = new ArrayList<>();
+  /** Returns the partitions' ends, and the markers of {@code entry}. */
+  EndsAndMarkers readEndsAndMarkers(Optional<CommitEntry> entry) throws IOException {
+    return reader.readEndsAndMarkers(
+        partitions, entry.map(this::getMarkerOffsets).orElse(Map.of()));
+  }
+
+  private Map<TopicPartition, Long> getMarkerOffsets(CommitEntry entry) {
     Map<TopicPartition, Long> markerOffsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      RowPosition position = entry.findPosition(partition).orElse(null);
-      if (position == null) continue;
-      if (position.hasMarker()) markerOffsets.put(partition, position.rowEndOffset());
-      if (position.hasMarker() || position.rowCount() > 0) partitionsWithRows.add(partition);
+      entry
+          .findPosition(partition)
+          .filter(RowPosition::hasMarker)
+          .ifPresent(position -> markerOffsets.put(partition, position.rowEndOffset()));
     }
-    Map<TopicPartition, RecordBatch> markers = reader.readMarkers(markerOffsets, awaitsMarkers);
-    partitionsWithRows.removeIf(
-        partition -> {
-          RecordBatch marker = markers.get(partition);
-          return marker != null
-              && Objects.equals(markerOffsets.get(partition), marker.baseOffset())
-              // Under another leader, the marker may follow a truncation of the rows.
-              && marker.partitionLeaderEpoch()
-                  == entry.findPosition(partition).orElseThrow().leaderEpoch()
-              && entry.producer().isEndedBy(ProducerIdentity.readIdentity(marker))
-              && CommittedRecordReader.isMarker(marker, ControlRecordType.COMMIT);
-        });
-    return partitionsWithRows;
+    return markerOffsets;
+  }
+
+  private List<TopicPartition> listPartitionsWithoutMarker(CommitEntry entry, boolean awaitsMarkers)
+      throws IOException {
+    return listPartitionsWithoutMarker(
+        entry, reader.readMarkers(getMarkerOffsets(entry), awaitsMarkers));
+  }
+
+  /** Returns the partitions with rows of {@code entry} that {@code markers} do not confirm. */
+  List<TopicPartition> listPartitionsWithoutMarker(
+      CommitEntry entry, Map<TopicPartition, RecordBatch> markers) {
+    return partitions.stream()
+        .filter(
+            partition ->
+                entry
+                    .findPosition(partition)
+                    .filter(position -> position.hasMarker() || position.rowCount() > 0)
+                    .filter(position -> !isCommitMarker(markers.get(partition), entry, position))
+                    .isPresent())
+        .toList();
+  }
+
+  private static boolean isCommitMarker(
+      @Nullable RecordBatch marker, CommitEntry entry, RowPosition position) {
+    return marker != null
+        && marker.baseOffset() == position.rowEndOffset()
+        // Under another leader, the marker may follow a truncation of the rows.
+        && marker.partitionLeaderEpoch() == position.leaderEpoch()
+        && entry.producer().isEndedBy(ProducerIdentity.readIdentity(marker))
+        && CommittedRecordReader.isMarker(marker, ControlRecordType.COMMIT);
   }
 
   private PublicationEvidence readEvidence(

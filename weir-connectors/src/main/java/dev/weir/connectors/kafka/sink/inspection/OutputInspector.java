@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.sink.inspection;
 
 import dev.weir.connectors.kafka.sink.chunk.RecordEncoder;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.EndsAndMarkers;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
@@ -78,8 +79,19 @@ public final class OutputInspector {
         entry, evidenceReader.awaitCommitEvidence(entry, rowEndOffsets), Set.of(Verdict.PRESENT));
   }
 
-  /** Checks the rows of a commit that was confirmed. They may since have expired. */
-  public void checkPublishedRows(CommitEntry entry) throws IOException {
+  /** Returns the partitions' ends, and the markers of {@code lastCommit}, after one round trip. */
+  public EndsAndMarkers readEndsAndMarkers(Optional<CommitEntry> lastCommit) throws IOException {
+    return evidenceReader.readEndsAndMarkers(lastCommit);
+  }
+
+  /**
+   * Checks the rows of a commit that was confirmed. They may since have expired.
+   *
+   * @param markers were read after the writes of the next transaction
+   */
+  public void checkPublishedRows(CommitEntry entry, Map<TopicPartition, RecordBatch> markers)
+      throws IOException {
+    if (evidenceReader.listPartitionsWithoutMarker(entry, markers).isEmpty()) return;
     // The session's own open transaction may follow the rows.
     checkVerdicts(
         entry,
