@@ -40,7 +40,7 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   /** Limits each direction. The excess waits in the socket buffers and in the sender. */
-  void limitRate(double bytesPerSecond) {
+  public void limitRate(double bytesPerSecond) {
     nanosPerByte = 1e9 / bytesPerSecond;
   }
 

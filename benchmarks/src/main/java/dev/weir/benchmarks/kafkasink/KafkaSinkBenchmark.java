@@ -57,17 +57,18 @@ public final class KafkaSinkBenchmark {
       long meterId, String period, long imported, long peak, long exported, long count) {}
 
   private static final Map<String, String> DEFAULT_OPTIONS =
-      Map.of(
-          "writer", "direct",
-          "brokers", "3",
-          "delay-millis", "0",
-          "pause-millis", "0",
-          "shards", "32",
-          "rows", "200000",
-          "chunk-bytes", "65000",
-          "checkpoints", "100",
-          "recoveries", "5",
-          "silent-brokers", "0");
+      Map.ofEntries(
+          Map.entry("writer", "direct"),
+          Map.entry("brokers", "3"),
+          Map.entry("delay-millis", "0"),
+          Map.entry("megabytes-per-second", "0"),
+          Map.entry("pause-millis", "0"),
+          Map.entry("shards", "32"),
+          Map.entry("rows", "200000"),
+          Map.entry("chunk-bytes", "65000"),
+          Map.entry("checkpoints", "100"),
+          Map.entry("recoveries", "5"),
+          Map.entry("silent-brokers", "0"));
   private static final Duration REJOIN_TIME = Duration.ofSeconds(8);
   private static final RowFormat<Row> FORMAT =
       new RowFormat<Row>()
@@ -138,7 +139,8 @@ public final class KafkaSinkBenchmark {
         new LocalBrokers(
             Path.of(arguments[0]),
             getCount(options, "brokers"),
-            Duration.ofMillis(getCount(options, "delay-millis")))) {
+            Duration.ofMillis(getCount(options, "delay-millis")),
+            getCount(options, "megabytes-per-second"))) {
       KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(options, brokers);
       benchmark.sink.prepareStreams(List.of(STREAM), 1);
       try (ProcessThrottle throttle = new ProcessThrottle()) {

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * Brokers on this machine. Each system property {@code broker.NAME} sets their property {@code
- * NAME}. A round-trip delay applies to clients and to replication.
+ * NAME}. A round-trip delay, and a rate limit for each connection, apply to clients and to
+ * replication. Zero means none.
  */
 final class LocalBrokers implements AutoCloseable {
   private static final String PROPERTY_PREFIX = "broker.";
@@ -25,7 +26,8 @@ final class LocalBrokers implements AutoCloseable {
   private final LinkProxy proxy = new LinkProxy();
   private final KafkaCluster cluster;
 
-  LocalBrokers(Path directory, int brokerCount, Duration roundTripDelay) throws IOException {
+  LocalBrokers(Path directory, int brokerCount, Duration roundTripDelay, int megabytesPerSecond)
+      throws IOException {
     Map<String, String> properties = new HashMap<>();
     for (String name : System.getProperties().stringPropertyNames()) {
       if (name.startsWith(PROPERTY_PREFIX))
@@ -33,10 +35,11 @@ final class LocalBrokers implements AutoCloseable {
     }
     KafkaCluster.Builder builder =
         KafkaCluster.createBuilder(directory).setBrokerCount(brokerCount).addProperties(properties);
-    if (roundTripDelay.isPositive()) {
+    if (roundTripDelay.isPositive() || megabytesPerSecond > 0) {
       int firstPort = Ports.findFreePort();
       for (int index = 0; index < brokerCount; index++) proxy.forwardPort(firstPort + index);
       proxy.setDelay(roundTripDelay.dividedBy(2));
+      if (megabytesPerSecond > 0) proxy.limitRate(megabytesPerSecond * 1e6);
       builder.setFirstPort(firstPort).setAdvertisedHost(LinkProxy.HOST);
     }
     cluster = builder.start();

@@ -46,12 +46,18 @@ record BrokerLogs(ServerProcess broker) {
 
   /** Returns the size of {@code segment} without its last {@code lostBatchCount} batches. */
   static long computeTruncatedSize(Path segment, int lostBatchCount) throws IOException {
+    List<Long> sizes = listPrefixSizes(segment);
+    return sizes.get(Math.max(0, sizes.size() - 1 - lostBatchCount));
+  }
+
+  /** Returns at each index the size of that many first batches of {@code segment}. */
+  static List<Long> listPrefixSizes(Path segment) throws IOException {
     List<Long> sizes = new ArrayList<>(List.of(0L));
     for (RecordBatch batch :
         MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(segment))).batches()) {
       sizes.add(sizes.getLast() + batch.sizeInBytes());
     }
-    return sizes.get(Math.max(0, sizes.size() - 1 - lostBatchCount));
+    return sizes;
   }
 
   /** Imitates compaction, which leaves the partition's start offset as it is. */

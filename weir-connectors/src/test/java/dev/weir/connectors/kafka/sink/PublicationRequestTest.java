@@ -1,28 +1,50 @@
 package dev.weir.connectors.kafka.sink;
 
+import static dev.weir.connectors.kafka.sink.TestOutput.SHARDS;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.kafka.sink.TestOutput.Row;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The requests that the steps of a publication send. */
-class PublicationCostTest extends TransactionLogFixture {
+/** The requests of a publication, and batches that only the leader has acknowledged. */
+class PublicationRequestTest extends TransactionLogFixture {
+  /** About 8 MB, in chunks of about 50 KB that LZ4 cannot compress. */
+  private static final List<List<Row>> LARGE_SHARD = generateChunks(160);
+
+  private static final List<List<Row>> TWO_BATCH_SHARD = LARGE_SHARD.subList(0, 25);
+
   @AfterEach
   void resetProxy() {
-    proxy.setRefusalFilter(null);
-    proxy.setProduceObserver(null);
+    proxy.setProduceResponder(null);
   }
 
   @Test
@@ -34,7 +56,8 @@ class PublicationCostTest extends TransactionLogFixture {
           output.createSink().openWriter(transaction.getSharedHandle().orElseThrow())) {
         var _ = proxy.takeRequestKeys();
         AtomicInteger requestCount = new AtomicInteger();
-        proxy.setRefusalFilter(_ -> requestCount.incrementAndGet() <= 4);
+        proxy.setProduceResponder(
+            _ -> requestCount.incrementAndGet() <= 4 ? Errors.NOT_ENOUGH_REPLICAS : null);
         output.writeShards(writer, 1, 0, SHARD_COUNT);
         assertThat(requestCount).hasValue(4 + SHARD_COUNT);
         assertThat(proxy.takeRequestKeys()).doesNotContain(ApiKeys.METADATA);
@@ -42,6 +65,163 @@ class PublicationCostTest extends TransactionLogFixture {
       transaction.commitTransaction();
     }
     output.assertPublished(1);
+  }
+
+  @Test
+  void repeatsOnlySmallOpeningBatchAndAwaitsReplicasOnce() throws IOException {
+    TestOutput output = createProxiedOutput(createOutput("opening", "direct"));
+    List<Integer> requestSizes = new CopyOnWriteArrayList<>();
+    List<Integer> acksValues = new CopyOnWriteArrayList<>();
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = beginTransaction(session, TWO_BATCH_SHARD);
+      proxy.setProduceResponder(
+          request -> {
+            acksValues.add((int) request.acks());
+            requestSizes.add(
+                request
+                    .data()
+                    .topicData()
+                    .iterator()
+                    .next()
+                    .partitionData()
+                    .getFirst()
+                    .records()
+                    .sizeInBytes());
+            return acksValues.size() <= 2 ? Errors.NOT_ENOUGH_REPLICAS : null;
+          });
+      transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, TWO_BATCH_SHARD));
+      proxy.setProduceResponder(null);
+      transaction.commitTransaction();
+    }
+    assertThat(requestSizes.subList(0, 3)).allMatch(size -> size < 16 << 10);
+    assertThat(acksValues.subList(0, acksValues.size() - 1)).containsOnly(1);
+    assertThat(acksValues).endsWith(-1);
+    assertOnlyRows(output, TWO_BATCH_SHARD);
+  }
+
+  /** A leader that is deposed and elected again can lose a batch and keep its connections. */
+  @Test
+  void commitsNothingAfterUnnoticedLossOfOpeningBatch() throws IOException {
+    TestOutput output = createProxiedOutput(createOutput("unnoticed", "direct"));
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = beginTransaction(session, TWO_BATCH_SHARD);
+      AtomicInteger requestCount = new AtomicInteger();
+      proxy.setProduceResponder(_ -> requestCount.getAndIncrement() == 0 ? Errors.NONE : null);
+      assertThatThrownBy(() -> publishRows(output, transaction, TWO_BATCH_SHARD))
+          .isInstanceOf(IOException.class);
+    }
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.getLastCommit()).isEmpty();
+      publishRows(output, beginTransaction(session, TWO_BATCH_SHARD), TWO_BATCH_SHARD);
+    }
+    assertOnlyRows(output, TWO_BATCH_SHARD);
+  }
+
+  /**
+   * The power fails while three outputs write. The first loses all batches, of which none is
+   * confirmed. The second loses all after the five that are confirmed. The third loses one of those
+   * too, as an unsynced topic may.
+   */
+  @Test
+  void repeatsAcknowledgedBatchesAfterPowerLoss() throws Exception {
+    List<TestOutput> outputs = new ArrayList<>();
+    List<Integer> keptBatchCounts = List.of(0, 5, 4);
+    List<Integer> minBatchCounts = List.of(2, 6, 6);
+    for (int index = 0; index < 3; index++) outputs.add(createOutput("power" + index, "direct"));
+    CyclicBarrier powerLoss =
+        new CyclicBarrier(outputs.size(), () -> restartWithBatchCounts(outputs, keptBatchCounts));
+    List<Callable<Void>> publications = new ArrayList<>();
+    for (TestOutput output : outputs) {
+      ChunkIterator chunks =
+          insertBarrier(output, minBatchCounts.get(outputs.indexOf(output)), powerLoss);
+      publications.add(
+          () -> {
+            try (SinkSession session = output.openSession(1)) {
+              SinkTransaction transaction = beginTransaction(session, LARGE_SHARD);
+              transaction.writeShard(SHARDS.getFirst(), chunks);
+              transaction.commitTransaction();
+            }
+            return null;
+          });
+    }
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<Void>> results = executor.invokeAll(publications);
+      results.get(0).get();
+      results.get(1).get();
+      assertThatThrownBy(results.get(2)::get).hasCauseInstanceOf(IOException.class);
+    }
+    TestOutput failed = outputs.getLast();
+    try (SinkSession session = failed.openSession(1)) {
+      publishRows(failed, beginTransaction(session, LARGE_SHARD), LARGE_SHARD);
+    }
+    for (TestOutput output : outputs) assertOnlyRows(output, LARGE_SHARD);
+  }
+
+  /** Returns the chunks of the large shard, which wait once its log has {@code minBatchCount}. */
+  private static ChunkIterator insertBarrier(
+      TestOutput output, int minBatchCount, CyclicBarrier barrier) {
+    ChunkIterator chunks = output.stageRows(1, LARGE_SHARD);
+    Path segment = listSegments(output).getFirst();
+    AtomicBoolean hasWaited = new AtomicBoolean();
+    return () -> {
+      if (!hasWaited.get() && BrokerLogs.listPrefixSizes(segment).size() > minBatchCount) {
+        hasWaited.set(true);
+        try {
+          barrier.await(1, TimeUnit.MINUTES);
+        } catch (Exception exception) {
+          throw new IllegalStateException(exception);
+        }
+      }
+      return chunks.readChunk();
+    };
+  }
+
+  private static void restartWithBatchCounts(List<TestOutput> outputs, List<Integer> batchCounts) {
+    try {
+      Map<Path, Long> sizes = new HashMap<>();
+      for (int index = 0; index < outputs.size(); index++) {
+        Path segment = listSegments(outputs.get(index)).getFirst();
+        sizes.put(segment, BrokerLogs.listPrefixSizes(segment).get(batchCounts.get(index)));
+      }
+      logs.restartWithLogSizes(sizes);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static List<List<Row>> generateChunks(int chunkCount) {
+    Random random = new Random(SEED);
+    Supplier<Row> rowSupplier =
+        () -> new Row(random.nextLong(), TestOutput.generateText(random, 1000));
+    return Stream.generate(() -> Stream.generate(rowSupplier).limit(50).toList())
+        .limit(chunkCount)
+        .toList();
+  }
+
+  /** Begins a shared transaction, as the engine does. */
+  private static SinkTransaction beginTransaction(SinkSession session, List<List<Row>> chunks)
+      throws IOException {
+    SinkTransaction transaction =
+        session.beginTransaction(
+            TestOutput.createCommit(1),
+            Map.of(SHARDS.getFirst(), chunks.stream().mapToLong(List::size).sum()));
+    assertThat(transaction.getSharedHandle()).isPresent();
+    return transaction;
+  }
+
+  private static void publishRows(
+      TestOutput output, SinkTransaction transaction, List<List<Row>> chunks) throws IOException {
+    transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, chunks));
+    transaction.commitTransaction();
+  }
+
+  private static void assertOnlyRows(TestOutput output, List<List<Row>> chunks) {
+    assertThat(output.readTopic("rows"))
+        .isEqualTo(
+            chunks.stream()
+                .flatMap(List::stream)
+                .map(row -> TestOutput.createExpectedRecord(0, row, 1))
+                .toList());
   }
 
   /** The only broker leads all partitions, of which half have rows of the open transaction. */

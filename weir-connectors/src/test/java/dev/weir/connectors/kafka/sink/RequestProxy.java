@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -65,7 +65,7 @@ public final class RequestProxy implements AutoCloseable {
   private volatile int maxResponseBytes = Integer.MAX_VALUE;
   private volatile boolean isDiscardingRequests;
   private volatile Consumer<AbstractResponse> coordinatorEditor;
-  private volatile Predicate<ProduceRequest> refusalFilter;
+  private volatile Function<ProduceRequest, Errors> produceResponder;
 
   public RequestProxy() throws IOException {}
 
@@ -136,11 +136,11 @@ public final class RequestProxy implements AutoCloseable {
   }
 
   /**
-   * Answers the produce requests that {@code filter} accepts as a leader does when another writer
-   * has displaced their verification. Null ends that.
+   * Answers a produce request with the code from {@code responder} instead of forwarding it, unless
+   * that code is null. Null ends that.
    */
-  void setRefusalFilter(Predicate<ProduceRequest> filter) {
-    refusalFilter = filter;
+  void setProduceResponder(Function<ProduceRequest, Errors> responder) {
+    produceResponder = responder;
   }
 
   /** Spreads each large request and response over {@code duration}, as a slow link does. */
@@ -192,9 +192,9 @@ public final class RequestProxy implements AutoCloseable {
           applyRule(rule, request, client);
           return;
         }
-        byte[] refusal = createRefusal(ByteBuffer.wrap(request));
-        if (refusal != null) {
-          writeFrame(client, refusal);
+        byte[] localResponse = createLocalResponse(ByteBuffer.wrap(request));
+        if (localResponse != null) {
+          writeFrame(client, localResponse);
         } else if (!isDiscardingRequests) {
           if (request.length > maxRequestBytes) return;
           writeFrame(broker, request);
@@ -216,16 +216,18 @@ public final class RequestProxy implements AutoCloseable {
       observer.accept(ProduceRequest.parse(new ByteBufferAccessor(request), header.apiVersion()));
   }
 
-  private byte[] createRefusal(ByteBuffer request) {
-    Predicate<ProduceRequest> filter = refusalFilter;
-    if (filter == null) return null;
+  private byte[] createLocalResponse(ByteBuffer request) {
+    Function<ProduceRequest, Errors> responder = produceResponder;
+    if (responder == null) return null;
     RequestHeader header = RequestHeader.parse(request);
     if (header.apiKey() != ApiKeys.PRODUCE) return null;
     var produce = ProduceRequest.parse(new ByteBufferAccessor(request), header.apiVersion());
-    return filter.test(produce)
-        ? serializeResponse(
-            header, produce.getErrorResponse(Errors.NOT_ENOUGH_REPLICAS.exception()))
-        : null;
+    Errors error = responder.apply(produce);
+    if (error == null) return null;
+    var response = produce.getErrorResponse(0, new IllegalStateException());
+    for (var topic : response.data().responses())
+      topic.partitionResponses().forEach(result -> result.setErrorCode(error.code()));
+    return serializeResponse(header, response);
   }
 
   private byte[] editResponse(byte[] request, byte[] response) {

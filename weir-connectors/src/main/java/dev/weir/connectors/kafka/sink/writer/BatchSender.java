@@ -64,9 +64,14 @@ public final class BatchSender implements AutoCloseable {
     return slowServer;
   }
 
-  /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
+  /**
+   * Implements {@link TransactionalWriter#writeChunks} for {@code transaction}.
+   *
+   * @param isShared whether other workers may write to the transaction at the same time
+   */
   Map<Shard, Long> writeChunks(
-      TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
+      TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard, boolean isShared)
+      throws IOException {
     RetryingClient client = acquireClient();
     try {
       // Within a transaction, the client's own look-ups are newer than the handle.
@@ -74,7 +79,7 @@ public final class BatchSender implements AutoCloseable {
         client.addLeaders(transaction.leaders());
       ProducePipeline pipeline =
           new ProducePipeline(
-              client, transaction, chunksByShard, settings.compression(), sizeLimit);
+              client, transaction, chunksByShard, settings.compression(), sizeLimit, isShared);
       Map<Shard, Long> firstOffsets = pipeline.writeChunks();
       slowServer = pipeline.findSlowBroker();
       return firstOffsets;

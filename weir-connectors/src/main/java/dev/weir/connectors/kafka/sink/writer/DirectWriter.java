@@ -21,6 +21,7 @@ public final class DirectWriter implements TransactionalWriter {
   private final BatchSender sender;
   private final RetryingClient client;
   private volatile Map<TopicPartition, Node> leaders = Map.of();
+  private volatile boolean isShared;
 
   /** {@code coordinator} has a producer epoch that no transaction has used. */
   public DirectWriter(
@@ -45,7 +46,7 @@ public final class DirectWriter implements TransactionalWriter {
 
   @Override
   public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
-    return sender.writeChunks(getHandle(), chunksByShard);
+    return sender.writeChunks(getHandle(), chunksByShard, isShared);
   }
 
   @Override
@@ -70,6 +71,7 @@ public final class DirectWriter implements TransactionalWriter {
 
   @Override
   public Optional<byte[]> getSharedHandle() {
+    isShared = true;
     return Optional.of(getHandle().encodeHandle());
   }
 

@@ -34,6 +34,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one transaction's batches to some partitions. A request carries one batch for each of a
@@ -42,6 +43,11 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * <p>A broker reads no further request of a connection while one waits for the replicas. So most
  * batches are only <em>acknowledged</em> by the leader, and a later request that waits for the
  * replicas <em>confirms</em> them (model/produce.pml).
+ *
+ * <p>A leader verifies a partition's first batch with the transaction coordinator, and refuses it
+ * if another writer's first batch arrives meanwhile. So a large shard of a shared transaction
+ * starts with a small <em>opening</em> batch, which is cheap to repeat. If a new leader lacks it
+ * and accepts the next, the commit's count of the rows fails.
  *
  * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch is kept
  * until it is confirmed, and has the same sequence number when it is sent again. No more batches of
@@ -66,6 +72,11 @@ final class ProducePipeline {
           MAX_UNACKNOWLEDGED_COUNT,
           DEDUPLICATED_COUNT);
 
+  /** The staged bytes above which a shard has an opening batch. */
+  private static final int LARGE_SHARD_BYTES = 128 << 10;
+
+  private static final int OPENING_BATCH_BYTES = 8 << 10;
+
   private final RetryingClient client;
   private final TransactionHandle transaction;
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
@@ -86,6 +97,7 @@ final class ProducePipeline {
   private final class PartitionQueue {
     final Shard shard;
     final BatchIterator batches;
+    final boolean hasOpeningBatch;
 
     /**
      * Sealed batches, oldest first. Of the first {@link #sentCount}, all but {@link
@@ -104,22 +116,39 @@ final class ProducePipeline {
     long firstOffset = -1;
     boolean isFirstConfirmed;
 
-    PartitionQueue(Shard shard, BatchIterator batches) {
+    PartitionQueue(Shard shard, ChunkIterator source, Compression compression, boolean isShared)
+        throws IOException {
       this.shard = shard;
-      this.batches = batches;
+      OutputTopic topic = transaction.getTopic(shard);
+      PrefetchedChunks chunks = new PrefetchedChunks(source);
+      hasOpeningBatch =
+          isShared
+              && Math.min(topic.maxMessageBytes(), sizeLimit.getLimitBytes()) > LARGE_SHARD_BYTES
+              && chunks.exceedsBytes(LARGE_SHARD_BYTES);
+      batches = new BatchIterator(chunks, topic, compression, this::getMaxBatchBytes);
     }
 
-    void readBatches() throws IOException {
-      while (unconfirmedBatches.size()
-          < Math.min(getWindowCount(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT)) {
-        ByteBuffer batch = batches.readBatch();
-        if (batch == null) return;
-        BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
-        sequence =
-            DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
-        unconfirmedBatches.add(batch);
-        hasReadLastBatch = !batches.hasBatch();
-      }
+    int getMaxBatchBytes() {
+      return hasOpeningBatch && unconfirmedBatches.isEmpty() && !isFirstConfirmed
+          ? OPENING_BATCH_BYTES
+          : sizeLimit.getLimitBytes();
+    }
+
+    boolean canReadBatch() {
+      int maxCount = hasOpeningBatch ? MAX_UNCONFIRMED_COUNT : getWindowCount();
+      return !hasReadLastBatch
+          && unconfirmedBatches.size()
+              < Math.min(maxCount, acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
+    }
+
+    void readBatch() throws IOException {
+      if (!canReadBatch()) return;
+      ByteBuffer batch = batches.readBatch();
+      hasReadLastBatch = !batches.hasBatch();
+      if (batch == null) return;
+      BatchFormat.sealBatch(batch, transaction.producer(), sequence, System.currentTimeMillis());
+      sequence = DefaultRecordBatch.incrementSequence(sequence, BatchFormat.getRecordCount(batch));
+      unconfirmedBatches.add(batch);
     }
 
     /**
@@ -127,12 +156,16 @@ final class ProducePipeline {
      * second batch after refusing or losing the first. The first batch therefore travels alone.
      */
     int getWindowCount() {
-      return isFirstConfirmed ? MAX_UNCONFIRMED_COUNT : 1;
+      return isFirstAccepted() ? MAX_UNCONFIRMED_COUNT : 1;
+    }
+
+    boolean isFirstAccepted() {
+      return isFirstConfirmed || acknowledgedCount > 0;
     }
 
     boolean canSendBatch() {
-      return sentCount
-          < Math.min(unconfirmedBatches.size(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
+      return sentCount < Math.min(unconfirmedBatches.size(), getWindowCount())
+          && sentCount < acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT;
     }
 
     /**
@@ -141,14 +174,14 @@ final class ProducePipeline {
      */
     boolean needsConfirmation() {
       return sentCount < repeatedCount
-          || sentCount == getWindowCount() - 1
+          || (sentCount == getWindowCount() - 1 && (isFirstAccepted() || !hasOpeningBatch))
           || (hasReadLastBatch && sentCount == unconfirmedBatches.size() - 1);
     }
 
     void recordAcknowledgement(long baseOffset, boolean isConfirmation) {
+      if (!isFirstAccepted()) firstOffset = baseOffset;
       acknowledgedCount++;
       if (!isConfirmation) return;
-      if (!isFirstConfirmed) firstOffset = baseOffset;
       isFirstConfirmed = true;
       unconfirmedBatches.subList(0, acknowledgedCount).clear();
       sentCount -= acknowledgedCount;
@@ -169,19 +202,19 @@ final class ProducePipeline {
       TransactionHandle transaction,
       Map<Shard, ChunkIterator> chunksByShard,
       Compression compression,
-      BatchSizeLimit sizeLimit) {
+      BatchSizeLimit sizeLimit,
+      boolean isShared)
+      throws IOException {
     this.sizeLimit = sizeLimit;
     sizeLimit.recordTransaction(transaction.producer());
     this.client = client;
     this.transaction = transaction;
-    chunksByShard.forEach(
-        (shard, chunks) -> {
-          OutputTopic topic = transaction.getTopic(shard);
-          queues.put(
-              topic.getPartition(shard.index()),
-              new PartitionQueue(
-                  shard, new BatchIterator(chunks, topic, compression, sizeLimit::getLimitBytes)));
-        });
+    for (Map.Entry<Shard, ChunkIterator> chunks : chunksByShard.entrySet()) {
+      Shard shard = chunks.getKey();
+      queues.put(
+          transaction.getTopic(shard).getPartition(shard.index()),
+          new PartitionQueue(shard, chunks.getValue(), compression, isShared));
+    }
   }
 
   /**
@@ -190,12 +223,12 @@ final class ProducePipeline {
    */
   Map<Shard, Long> writeChunks() throws IOException {
     while (true) {
-      for (PartitionQueue queue : queues.values()) queue.readBatches();
+      for (PartitionQueue queue : queues.values()) queue.readBatch();
       List<TopicPartition> partitions =
           listPartitions(queue -> !queue.unconfirmedBatches.isEmpty());
       if (partitions.isEmpty()) break;
       try {
-        client.executeWithRetries("write to " + partitions, this::awaitOldestRequest);
+        client.executeWithRetries("write to " + partitions, this::advanceRequests);
       } catch (IOException exception) {
         sizeLimit.recordFailedTransaction();
         throw exception;
@@ -216,28 +249,22 @@ final class ProducePipeline {
         .map(broker -> "broker " + KafkaLocation.formatAddress(broker.host(), broker.port()));
   }
 
-  /** Sends the unsent batches, and waits for the oldest request. */
-  private ProduceResponse awaitOldestRequest() throws IOException {
+  /**
+   * Sends the unsent batches. Unless another can be encoded meanwhile, it waits for the oldest
+   * request. It returns whether it has waited.
+   */
+  private boolean advanceRequests() throws IOException {
+    PartitionProduceResponse refusal;
     try {
       sendBatches();
       // A retry has had a response: the leaders' metadata, or an error code.
       if (isRetry) sizeLimit.recordResponse();
       isRetry = false;
-      SentRequest request = requests.remove();
-      ProduceResponse response = awaitResponse(request);
-      PartitionProduceResponse refusal = null;
-      for (var topic : response.data().responses()) {
-        for (PartitionProduceResponse result : topic.partitionResponses()) {
-          if (result.errorCode() == Errors.NONE.code()) {
-            getQueue(new TopicPartition(topic.name(), result.index()))
-                .recordAcknowledgement(result.baseOffset(), request.awaitsReplicas());
-          } else {
-            refusal = result;
-          }
-        }
+      if (queues.values().stream().anyMatch(PartitionQueue::canReadBatch)) {
+        client.getBrokerClient().pollNetwork(0);
+        return false;
       }
-      if (refusal != null) KafkaErrors.checkErrorCode(refusal.errorCode(), refusal.errorMessage());
-      return response;
+      refusal = awaitOldestRequest();
     } catch (IOException | KafkaException exception) {
       // The next attempt sends all unconfirmed batches again.
       isRetry = true;
@@ -245,6 +272,31 @@ final class ProducePipeline {
       queues.values().forEach(PartitionQueue::recordFailure);
       throw exception;
     }
+    if (refusal != null) KafkaErrors.checkErrorCode(refusal.errorCode(), refusal.errorMessage());
+    return true;
+  }
+
+  /** Returns a refusal after which only the refused first batches must be sent again. */
+  private @Nullable PartitionProduceResponse awaitOldestRequest() throws IOException {
+    SentRequest request = requests.remove();
+    PartitionProduceResponse refusal = null;
+    PartitionProduceResponse failure = null;
+    for (var topic : awaitResponse(request).data().responses()) {
+      for (PartitionProduceResponse result : topic.partitionResponses()) {
+        PartitionQueue queue = getQueue(new TopicPartition(topic.name(), result.index()));
+        if (result.errorCode() == Errors.NONE.code()) {
+          queue.recordAcknowledgement(result.baseOffset(), request.awaitsReplicas());
+        } else if (result.errorCode() == Errors.NOT_ENOUGH_REPLICAS.code()
+            && !queue.isFirstAccepted()) {
+          queue.sentCount = 0; // It was not appended, and no other batch is in flight.
+          refusal = result;
+        } else {
+          failure = result;
+        }
+      }
+    }
+    if (failure != null) KafkaErrors.checkErrorCode(failure.errorCode(), failure.errorMessage());
+    return refusal;
   }
 
   private ProduceResponse awaitResponse(SentRequest request) throws IOException {
