@@ -53,5 +53,16 @@ The steps still take five times the prototype's time. None of these was built:
 - **A change buffer that is written with the update** would save the second load of a row, about 45 ns, but must run the callback again for a row that changes twice.
 - **Unsorted change files** would save the sort and the third load, about 55 ns. They need a new format, and sorted runs remain necessary for state that exceeds memory.
 - **A column-wise Kafka encoder** took 69 ns in the prototype, but wrote 49 bytes instead of 36.
-- **Closing aligned windows in bulk.** In 25 s around a close, firing timers took 304 ns for each event, registering them 135, and compaction 196. No method took over a tenth of
-  the firing, so only a window without a timer for each key would gain much.
+
+## A second pass
+
+The read-only callback already runs directly after its row's copy, so one load serves both. A profile at 400,000 events/s had no step above 45 ns: the row's load 39, its copy 31, the callback and staging 128,
+the retirement scan 21, the sort 28, the gather 27, encoding 69, and Kafka records 174. These changes keep every stored byte. The first figure is from a loop, the others from one pair of runs on a busy machine.
+
+| Change | ns for each event, before and after |
+| --- | --- |
+| Narrow words are packed bytewise | 26 and 17; in a worker, sorting and encoding took 140 and 124 |
+| A row is copied in words | 114 and 110 with its load and the scan, which is within the noise |
+| Staging has no branch on an unchanged number, and finds the shard without a getter; the callback allocates no state record | 123 and 123: no gain was measured |
+
+Together that is about 3% of these steps, and whole runs cannot show it ([bulk close](bulk-close.md)). Copying in key order would save the gather and one copy, at most 60 ns, but moves the sort to the task's thread; it was not built.
