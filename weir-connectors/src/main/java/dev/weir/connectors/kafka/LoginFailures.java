@@ -16,6 +16,10 @@ public final class LoginFailures {
   private static final Pattern PERMANENT_LOGIN_FAILURE =
       Pattern.compile("The response code 40[013] and|No LoginModule found");
 
+  /** Amazon MSK limits new connections, and rotated credentials may have another principal. */
+  private static final Pattern REFUSAL_OF_ONE_CONNECTION =
+      Pattern.compile("Too many connects|Cannot change principals during re-authentication");
+
   private static final Pattern DECRYPTION_FAILURE =
       Pattern.compile("bad_record_mac|Invalid Alert message");
 
@@ -36,6 +40,7 @@ public final class LoginFailures {
    */
   public static boolean isTransient(AuthenticationException failure) {
     return failure instanceof IllegalSaslStateException
+        || REFUSAL_OF_ONE_CONNECTION.matcher(String.valueOf(failure.getMessage())).find()
         || isTokenRefused(failure)
         || isDecryptionFailure(failure);
   }
