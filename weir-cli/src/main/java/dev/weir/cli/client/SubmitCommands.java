@@ -128,7 +128,7 @@ public final class SubmitCommands {
     // output is lost or not needed. See journal/kafka-publication-rule.md.
     @Option(
         names = "--ignore-old-output",
-        description = "With --from-savepoint JOB_ID:N: do not check that the old output ends at N.")
+        description = "With --from-savepoint JOB:N: do not check that the old output has N.")
     private boolean isOldOutputIgnored;
 
     @Override

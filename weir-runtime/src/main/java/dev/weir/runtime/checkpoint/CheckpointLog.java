@@ -47,6 +47,15 @@ public record CheckpointLog(
     return sinks.getOrDefault(sink, SinkPosition.EMPTY);
   }
 
+  /** Returns the sinks that may lack rows of {@code checkpoint} or of an earlier one. */
+  public List<String> listSinksBefore(long checkpoint) {
+    return sinks.keySet().stream()
+        .filter(sink -> getPosition(sink).isBehind())
+        .filter(sink -> getPosition(sink).firstUnpublished() <= checkpoint)
+        .sorted()
+        .toList();
+  }
+
   /** Returns how many checkpoint numbers {@code sink} is behind. Each recovery skips two. */
   public long countBacklog(String sink) {
     SinkPosition position = getPosition(sink);

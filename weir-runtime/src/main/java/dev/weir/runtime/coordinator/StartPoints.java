@@ -124,7 +124,13 @@ final class StartPoints {
             requested.isInputReplaced(),
             /* continuesOutput= */ false,
             /* isShared= */ true);
-    return jobs.claimJob(forkName)
+    // The savepoint of an upgrade, or of a stop in progress, may be ahead of a sink.
+    CompletableFuture<Void> publication =
+        requested.isInputReplaced() || requested.isOldOutputIgnored()
+            ? CompletableFuture.completedFuture(null)
+            : parent.getPublicationWaits().awaitPublication(savepoint.checkpoint());
+    return publication
+        .thenCompose(_ -> jobs.claimJob(forkName))
         .thenCompose(fork -> addShare(parent.getContext(), getRecord(fork), savepoint))
         .thenApply(_ -> startPoint);
   }

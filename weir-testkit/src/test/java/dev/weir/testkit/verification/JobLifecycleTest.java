@@ -97,7 +97,7 @@ final class JobLifecycleTest {
         () -> {
           startJob();
           sink.getService().startOutage("worker0", Duration.ofSeconds(30).toNanos());
-          assertThat(sendRequest(control -> control.createSavepoint(JOB_NAME))).isPresent();
+          assertThat(sendRequest(control -> control.createSavepoint(JOB_NAME))).isEmpty();
           assertThat(cancelJob()).isPresent();
           loop.sleepFor(Duration.ofSeconds(45).toNanos());
           assertThat(getStatus().publishedCheckpoint()).isLessThan(getStatus().latestCheckpoint());

@@ -5,21 +5,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sinks;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus.SinkStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.testkit.simulation.SimulatedSink;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What waits for a sink that is down, and what does not. {@link SinksChecker} verifies all rows.
@@ -87,7 +95,6 @@ final class SeveralSinksTest {
           startOutage(run, lake);
           assertThat(run.measureWorstLag(Duration.ofSeconds(20)))
               .isLessThanOrEqualTo(Duration.ofSeconds(1));
-          sendRequest(run, control -> control.createSavepoint(name));
           sendRequest(run, control -> control.rescaleJob(name, 4).thenApply(_ -> true));
           upgradeJob(run, "/second");
           run.waitForOutputOfReadableInput();
@@ -105,6 +112,63 @@ final class SeveralSinksTest {
           int publicationCount = lake.getPublications().size();
           endOutage(run, lake);
           assertThat(lake.getPublications().size() - publicationCount).isLessThan(20);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "backup"})
+  void confirmsCheckpointOnlyWhenAllSinksHavePublishedIt(String command, @TempDir Path directory) {
+    AtomicInteger seedCount = new AtomicInteger();
+    runWithLake(
+        run -> run.job.listSinks().getLast().setCommitInterval(Duration.ofHours(1)),
+        (run, lake) -> {
+          String name = run.job.getName();
+          String location = directory.resolve("seed" + seedCount.getAndIncrement()).toString();
+          Function<ClusterControl, CompletableFuture<Long>> request =
+              control ->
+                  command.equals("savepoint")
+                      ? control.createSavepoint(name)
+                      : control
+                          .createBackup(name, new BackupRequest(location, name, null, 1))
+                          .thenApply(BackupResult::checkpoint);
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+
+          long checkpoint = sendRequest(run, request);
+          assertThat(lake.getPublications().getLast().commit().checkpoint())
+              .isGreaterThanOrEqualTo(checkpoint);
+
+          List<Long> savepoints = run.getJobStatus().savepoints();
+          startOutage(run, lake);
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          assertThatThrownBy(() -> run.client.sendRequest(request, Duration.ofMinutes(2)))
+              .hasMessageContaining("The sink accounts has not published checkpoint");
+          assertThat(run.getJobStatus().savepoints()).isEqualTo(savepoints);
+          run.waitForOutputOfReadableInput();
+        });
+  }
+
+  @Test
+  void refusesForkFromSavepointThatASinkOfAnEndedJobLacks() {
+    runWithLake(
+        run -> run.job.listSinks().getLast().setCommitInterval(Duration.ofHours(1)),
+        (run, _) -> {
+          String name = run.job.getName();
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          upgradeJob(run, "/second");
+          sendRequest(run, control -> control.cancelJob(name).thenApply(_ -> true));
+          MonitoredJob fork =
+              new MonitoredJob("fork", run.cluster, SETTINGS, run.input.getSources(), run.job);
+          run.otherJobsByName.put("fork", fork);
+          SavepointOrigin origin =
+              new SavepointOrigin(name, run.getJobStatus().savepoints().getLast(), false, false);
+          JobSubmission submission =
+              new Operator(run.cluster, SETTINGS, fork).createSubmission(3, "/", origin);
+
+          assertThatThrownBy(
+                  () ->
+                      sendRequest(
+                          run, control -> control.submitJob(submission).thenApply(_ -> true)))
+              .hasMessageContainingAll("The sink accounts has not published", "Resume the job");
         });
   }
 

@@ -50,6 +50,9 @@ public interface AttemptListener {
    */
   List<String> listAwaitedSinks();
 
+  /** Returns whether a savepoint, backup or fork waits for rows that {@code sink} lacks. */
+  boolean awaitsPublication(String sink);
+
   /** A task or a publication has failed on {@code worker}, which may be cut off from a server. */
   void recordFailedWorker(WorkerSession worker);
 

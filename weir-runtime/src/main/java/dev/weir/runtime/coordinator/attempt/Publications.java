@@ -91,6 +91,7 @@ public final class Publications {
             controller.publishNext(
                 hasEnded
                     || listener.isHaltPending()
+                    || listener.awaitsPublication(sink)
                     || listener.listAwaitedSinks().contains(sink)));
   }
 

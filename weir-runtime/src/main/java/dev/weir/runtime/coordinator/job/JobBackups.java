@@ -103,6 +103,8 @@ public final class JobBackups {
               List<CompletableFuture<TableCopy.Result>> results =
                   copies.stream().map(copy -> copyTables(requests, copy)).toList();
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                  .thenCompose(
+                      _ -> controller.getPublicationWaits().awaitPublication(manifest.checkpoint()))
                   .thenApply(_ -> results.stream().map(CompletableFuture::resultNow).toList())
                   .thenCompose(
                       copied ->

@@ -92,6 +92,7 @@ public final class JobController implements AttemptListener {
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final JobBackups backups;
+  private final PublicationWaits publicationWaits;
   private final SavepointScheduler savepointScheduler;
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
@@ -137,6 +138,7 @@ public final class JobController implements AttemptListener {
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job, collector);
     backups = new JobBackups(this);
+    publicationWaits = new PublicationWaits(this);
     savepointScheduler = new SavepointScheduler(this);
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
@@ -190,6 +192,10 @@ public final class JobController implements AttemptListener {
 
   public JobBackups getBackups() {
     return backups;
+  }
+
+  public PublicationWaits getPublicationWaits() {
+    return publicationWaits;
   }
 
   public JobContext getContext() {
@@ -275,6 +281,7 @@ public final class JobController implements AttemptListener {
   }
 
   public void handleTick() {
+    publicationWaits.completeWaits();
     if (job.getRecord().isDeleted()) {
       purger.handleTick();
       return;
@@ -649,8 +656,14 @@ public final class JobController implements AttemptListener {
     } else {
       completePlannedChanges();
     }
+    publicationWaits.completeWaits();
     collector.collectIfDue();
     reconcileJob();
+  }
+
+  @Override
+  public boolean awaitsPublication(String sink) {
+    return publicationWaits.awaitsSink(sink);
   }
 
   private void completePlannedChanges() {

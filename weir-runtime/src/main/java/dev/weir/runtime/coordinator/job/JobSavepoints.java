@@ -94,13 +94,20 @@ public final class JobSavepoints {
       BiFunction<JobRecord, Long, JobRecord> transition) {
     if (!losses.isEmpty())
       throw createRefusal("Cannot use the snapshot store: " + losses.firstEntry().getValue());
-    return job.store()
-        .updateRecord(
-            record ->
-                transition
-                    .apply(JobCommands.checkNotDeleted(record, jobId), savepoint.checkpoint())
-                    .withCheckpoints(record.checkpoints().withSavepoint(savepoint))
-                    .withScheduled(recordOwner(record, savepoint.checkpoint())))
+    return controller
+        .getPublicationWaits()
+        .awaitPublication(savepoint.checkpoint())
+        .thenCompose(
+            _ ->
+                job.store()
+                    .updateRecord(
+                        record ->
+                            transition
+                                .apply(
+                                    JobCommands.checkNotDeleted(record, jobId),
+                                    savepoint.checkpoint())
+                                .withCheckpoints(record.checkpoints().withSavepoint(savepoint))
+                                .withScheduled(recordOwner(record, savepoint.checkpoint()))))
         .thenApply(_ -> savepoint.checkpoint());
   }
 
