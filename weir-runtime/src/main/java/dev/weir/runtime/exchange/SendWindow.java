@@ -27,10 +27,12 @@ final class SendWindow {
   private static final int MAX_GROWTH_FACTOR = 4;
 
   private static final Duration ROUND_TRIP_DECAY_TIME = Duration.ofSeconds(5);
-  private static final Duration BURST_DECAY_TIME = Duration.ofSeconds(2);
+
+  /** A combiner sends its table once in each flush period, so the peak must outlast several. */
+  private static final int FLUSH_PERIODS_PER_BURST_DECAY = 8;
 
   private final DecayingMaximum peakRoundTripNanos = new DecayingMaximum(ROUND_TRIP_DECAY_TIME);
-  private final DecayingMaximum peakInFlightBytes = new DecayingMaximum(BURST_DECAY_TIME);
+  private final DecayingMaximum peakInFlightBytes;
   private final long maxRoundTripNanos;
   private final int maxRequestCount;
   private final long targetNanos;
@@ -40,14 +42,15 @@ final class SendWindow {
   private long sampleStartNanos;
   private long sampleStartByteCount;
 
-  SendWindow(
-      int localTaskCount, int linkCount, int hopCount, Duration targetQueueTime, long nowNanos) {
+  SendWindow(int localTaskCount, int hopCount, FlushPolicy policy, long nowNanos) {
+    peakInFlightBytes =
+        new DecayingMaximum(policy.getFlushPeriod().multipliedBy(FLUSH_PERIODS_PER_BURST_DECAY));
     maxRoundTripNanos = hopCount * MAX_ROUND_TRIP_NANOS;
     // A relay forwards batches with a request, so they arrive evenly only with many requests.
     maxRequestCount = hopCount == 1 ? 3 : 8;
-    targetNanos = targetQueueTime.toNanos();
+    targetNanos = policy.getTargetQueueTime().toNanos();
     minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
-    efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, linkCount);
+    efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, policy.linkCount());
     windowBytes = (long) INITIAL_BYTES_PER_TASK * localTaskCount;
     sampleStartNanos = nowNanos;
   }
@@ -70,14 +73,21 @@ final class SendWindow {
     return computeBudgetNanos(maxRoundTripNanos);
   }
 
-  /** Adapts the window to a completed request, unless it was sent before the last adaptation. */
+  /**
+   * Adapts the window to a completed request. One from before the last adaptation cannot shrink it.
+   */
   void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     long roundTripNanos =
         Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, maxRoundTripNanos);
     peakRoundTripNanos.addSample(roundTripNanos, nowNanos);
     peakInFlightBytes.addSample(request.inFlightByteCount, nowNanos);
-    if (request.sentNanos - sampleStartNanos < 0) return;
+    boolean isQueueShort = delayNanos - roundTripNanos < targetNanos / 2;
+    if (request.sentNanos - sampleStartNanos < 0) {
+      // All requests of a burst precede its first credit, and only the last one shows its size.
+      if (isQueueShort) raiseWindow(addBurstMargin(request.inFlightByteCount));
+      return;
+    }
     double budgetNanos = (double) computeBudgetNanos(peakRoundTripNanos.getValue());
 
     // A short delay between two pauses shows room only for the bytes that were in flight.
@@ -88,7 +98,7 @@ final class SendWindow {
             Math.min(
                 peakFactor, Math.max(1, peakFactor * request.inFlightByteCount / windowBytes)));
     // With no queue, the delay says nothing about the capacity.
-    if (delayNanos - roundTripNanos < targetNanos / 2) factor = Math.max(factor, 2);
+    if (isQueueShort) factor = Math.max(factor, 2);
     if (request.inFlightByteCount < getRequestBytes()) factor = Math.min(factor, 1);
     double delayLimit = windowBytes * factor;
     double rateLimit =
@@ -96,13 +106,17 @@ final class SendWindow {
             * budgetNanos
             / Math.max(1, nowNanos - sampleStartNanos);
     // A combiner sends its table at once, and its task must not stop for a round trip each time.
-    long burstBytes = Math.max(efficientBytes, peakInFlightBytes.getValue() * 3 / 2);
+    long burstBytes = Math.max(efficientBytes, addBurstMargin(peakInFlightBytes.getValue()));
     long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) burstBytes));
     // One pause, of the sender or of any receiver, at most halves the window.
     windowBytes =
         Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);
     sampleStartNanos = nowNanos;
     sampleStartByteCount = sentByteCount;
+  }
+
+  private static long addBurstMargin(long byteCount) {
+    return byteCount * 3 / 2;
   }
 
   /** The extra part of the round trip lets the window of a long link grow quickly. */

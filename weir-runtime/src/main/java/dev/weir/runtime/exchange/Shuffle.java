@@ -74,12 +74,7 @@ final class Shuffle {
     flushPeriodNanos = policy.getFlushPeriod().toNanos();
     nextFlushNanos = clock.getAsLong();
     SendWindow window =
-        new SendWindow(
-            localTasks.length,
-            routes.countLinks(),
-            routes.countHops(),
-            policy.getTargetQueueTime(),
-            clock.getAsLong());
+        new SendWindow(localTasks.length, routes.countHops(), policy, clock.getAsLong());
     account =
         new SendAccount(
             junctions.getFirst(),

@@ -42,6 +42,12 @@ final class ClusterModel {
   /** Whether each task of stage 1 passes its records and barriers on as a task of stage 2. */
   boolean isChained;
 
+  /**
+   * If positive, a chained task sends this many records for each input record, and only before a
+   * watermark or a barrier, like a summation.
+   */
+  double sumsPerRecord;
+
   long frameCount;
   long creditCount;
 
@@ -174,6 +180,7 @@ final class ClusterModel {
 
   private void runSenders() {
     for (Sender sender : senders) {
+      if (sender.isBlocked()) sender.blockedNanos += STEP_NANOS;
       if (!eventsByPausedWorker.containsKey(findWorker(sender.task))) sender.runStep();
     }
     scheduleEvent(NO_WORKER, STEP_NANOS, this::runSenders);
@@ -243,6 +250,7 @@ final class ClusterModel {
   final class Sender {
     double recordsPerSecond;
     long recordCount;
+    long blockedNanos;
     private final int stage;
     private final int task;
     private final Exchange exchange;
@@ -252,6 +260,7 @@ final class ClusterModel {
     private List<Batch> batches = new ArrayList<>();
     private long checkpoint = 1;
     private double availableCount;
+    private double sumCount;
     private long lastStepNanos;
 
     private Sender(int stage, int task) {
@@ -267,7 +276,7 @@ final class ClusterModel {
         receivers.get(task).resumeSteps();
         return;
       }
-      while (checkpoint <= triggeredCheckpoint) sendProgress(checkpoint++);
+      while (checkpoint <= triggeredCheckpoint) sendProgress(checkpoint);
       availableCount += recordsPerSecond * (nowNanos - lastStepNanos) / 1e9;
       lastStepNanos = nowNanos;
       for (; availableCount >= 1 && !isBlocked(); availableCount--) sendRecord();
@@ -275,6 +284,14 @@ final class ClusterModel {
 
     private boolean isBlocked() {
       return shuffle.getAccount().isBlocked(checkpoint);
+    }
+
+    private void forwardRecord() {
+      if (sumsPerRecord > 0) {
+        sumCount += sumsPerRecord;
+      } else {
+        sendRecord();
+      }
     }
 
     private void sendRecord() {
@@ -291,8 +308,10 @@ final class ClusterModel {
     }
 
     private void sendProgress(long barrier) {
+      for (; sumCount >= 1; sumCount--) sendRecord();
       exchange.sendProgress(
           shuffle, input, takeBatches(), new Progress(barrier, nowNanos, Pace.NO_BACKLOG, 0, 0));
+      if (barrier != Progress.NO_BARRIER) checkpoint++;
     }
 
     private List<Batch> takeBatches() {
@@ -339,13 +358,13 @@ final class ClusterModel {
         case Batch batch -> {
           checkRecords(batch);
           for (int offset = 0; next != null && offset < batch.length(); offset += RECORD_BYTES)
-            next.sendRecord();
+            next.forwardRecord();
         }
         case Progress progress -> {
           assertThat(progress.watermark()).isGreaterThanOrEqualTo(watermark);
           watermark = progress.watermark();
           if (progress.isBarrier()) assertThat(progress.barrier()).isEqualTo(checkpoint++);
-          if (progress.isBarrier() && next != null) next.sendProgress(next.checkpoint++);
+          if (progress.isBarrier() && next != null) next.sendProgress(next.checkpoint);
         }
         default -> exchanges.get(task % exchanges.size()).returnCredit(stage, task);
       }

@@ -3,6 +3,7 @@ package dev.weir.runtime.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -86,6 +87,24 @@ class ExchangeTest {
     assertThat(model.runCheckpoints(15)).isLessThan(Duration.ofSeconds(1));
     assertThat((model.countProcessedRecords() - startCount) / (2.0 * 15 * capacity * parallelism))
         .isGreaterThan(0.4);
+  }
+
+  /** The bursts exceed the window of a light load, and the barriers make their sizes unequal. */
+  @Test
+  void keepsCreditForThePeriodicBurstsOfASummation() {
+    int workerCount = 36;
+    ClusterModel model = createModel(workerCount, workerCount);
+    model.isChained = true;
+    model.sumsPerRecord = 0.8;
+    model.setInputRate(workerCount * 12_000);
+    List<ClusterModel.Sender> summations = model.senders.subList(workerCount, 2 * workerCount);
+    for (int count = 0; count < 8; count++) {
+      if (count == 4) summations.forEach(sender -> sender.blockedNanos = 0);
+      model.triggerCheckpoint();
+      model.runFor(Duration.ofMillis(1400));
+    }
+
+    assertThat(summations).allSatisfy(sender -> assertThat(sender.blockedNanos).isZero());
   }
 
   /** Only the last case has flushes between its barriers, and each flush requests credit. */
