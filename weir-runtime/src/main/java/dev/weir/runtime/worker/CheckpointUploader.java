@@ -30,18 +30,21 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores one worker's part of one checkpoint in the background. Runs in the attempt's event loop.
  * The small tables and roots of all tasks share one object with the staged output, because a
- * checkpoint's time is mostly that of its requests. Only what exceeds a bundle takes more objects.
+ * checkpoint's time is mostly that of its requests. Only what exceeds a bundle takes more objects,
+ * and a large part of a stage that is complete while a later stage still waits for other workers.
  *
  * <p>Invariant: the acknowledgement is sent only when the snapshot and output of every local task
  * are durable.
  */
 final class CheckpointUploader {
+  /** Less than this fraction of an object is not worth a request of its own. */
+  private static final int EARLY_UPLOADS_PER_OBJECT = 4;
+
   private record TaskPart(
       long taskKey, String stageName, TaskSnapshot.KeyedState state, SnapshotPart part) {}
 
@@ -68,8 +71,14 @@ final class CheckpointUploader {
   /** The chunks for the last bundle, or null until all output is encoded. */
   private @Nullable List<Chunk> lastChunks;
 
+  private int snapshotCount;
   private int builtTaskCount;
+  private int encodedTaskCount;
   private int objectCount;
+
+  /** The objects that were begun before all output was encoded. */
+  private int earlyObjectCount;
+
   private boolean hasSentLastBundle;
   private CheckpointTimings timings = CheckpointTimings.ZERO;
   private long lastSnapshotNanos = Long.MIN_VALUE;
@@ -101,6 +110,7 @@ final class CheckpointUploader {
     }
     long taskKey = ((long) snapshot.stage() << 32) | snapshot.task();
     String stageName = environment.plan().getStageName(snapshot.stage());
+    snapshotCount++;
     timings = timings.mergeWith(snapshot.timings());
     // A task's own upload time is its copy of the frozen rows.
     lastSnapshotNanos =
@@ -129,7 +139,7 @@ final class CheckpointUploader {
         snapshot.output()::get,
         output -> {
           outputsByTask.put(taskKey, output);
-          if (outputsByTask.size() == taskCount) handleOutputEncoded();
+          if (++encodedTaskCount == taskCount) handleOutputEncoded();
         });
   }
 
@@ -139,8 +149,8 @@ final class CheckpointUploader {
     builtTaskCount++;
   }
 
-  /** Output of several objects is stored at once, and keeps no table's bundle large. */
   private void handleOutputEncoded() {
+    earlyObjectCount = objectCount;
     TaskOutput output = TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values()));
     outputsByTask.clear();
     SpilledOutput spilled = environment.stagedOutput().removeSpilledOutput(checkpoint);
@@ -148,12 +158,37 @@ final class CheckpointUploader {
     List<Chunk> chunks = spilled.takePool();
     chunks.addAll(output.chunks());
     List<List<Chunk>> groups = environment.stagedOutput().groupChunks(chunks);
-    if (groups.size() == 1) {
-      lastChunks = groups.getFirst();
-    } else {
-      lastChunks = List.of();
-      groups.forEach(group -> uploadBundle(group, List.of()));
-    }
+    lastChunks = uploadSeparateGroups(groups);
+  }
+
+  /**
+   * Output of several objects is stored at once, and keeps no table's bundle large. Returns the
+   * chunks that remain for a bundle.
+   */
+  private List<Chunk> uploadSeparateGroups(List<List<Chunk>> groups) {
+    if (groups.size() == 1) return groups.getFirst();
+    groups.forEach(group -> uploadBundle(group, List.of()));
+    return List.of();
+  }
+
+  /** Stores the stages that are complete, if they are large and no other has a snapshot yet. */
+  private void uploadCompleteStages() {
+    int stageTaskCount =
+        environment.layout().placement().listTasks(environment.layout().workerIndex()).size();
+    if (snapshotCount % stageTaskCount != 0
+        || Math.min(builtTaskCount, encodedTaskCount) < snapshotCount) return;
+    StagedOutput stagedOutput = environment.stagedOutput();
+    List<Chunk> chunks =
+        TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values())).chunks();
+    if (Chunk.countBytes(chunks) + createBundle(unsentParts).countBytes()
+        <= stagedOutput.getObjectBytes() / EARLY_UPLOADS_PER_OBJECT) return;
+    outputsByTask.clear();
+    uploadUnsentPartsWith(uploadSeparateGroups(stagedOutput.groupChunks(chunks)));
+  }
+
+  private void uploadUnsentPartsWith(List<Chunk> chunks) {
+    makeRoom(Chunk.countBytes(chunks));
+    uploadUnsentParts(chunks);
   }
 
   /** Stores the unsent parts if {@code byteCount} more would not fit into their bundle. */
@@ -232,14 +267,22 @@ final class CheckpointUploader {
   }
 
   private void advanceUpload() {
+    if (snapshotCount < taskCount) uploadCompleteStages();
     if (lastChunks == null || builtTaskCount < taskCount) return;
     if (!hasSentLastBundle) {
       hasSentLastBundle = true;
-      makeRoom(Chunk.countBytes(lastChunks));
-      uploadUnsentParts(lastChunks);
+      uploadUnsentPartsWith(lastChunks);
     } else if (partsByObject.size() == objectCount) {
       sendAcknowledgement();
     }
+  }
+
+  /** A task's rows in an early object follow those in the spill pool, which a later one holds. */
+  private List<StagedPart> listOutputParts() {
+    List<StagedPart> parts = new ArrayList<>(spilledParts);
+    partsByObject.tailMap(earlyObjectCount).values().forEach(parts::addAll);
+    partsByObject.headMap(earlyObjectCount).values().forEach(parts::addAll);
+    return parts;
   }
 
   private void sendAcknowledgement() {
@@ -254,9 +297,7 @@ final class CheckpointUploader {
             checkpoint,
             List.copyOf(sourcesByTask.values()),
             List.copyOf(operatorsByTask.values()),
-            Stream.concat(
-                    spilledParts.stream(), partsByObject.values().stream().flatMap(List::stream))
-                .toList(),
+            listOutputParts(),
             objects.takeChanges(referencedNames),
             objects.takeRequestCounts(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
