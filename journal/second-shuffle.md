@@ -14,7 +14,7 @@ A summation must send its groups before each barrier. There are 25,000 feeders o
 | One row of the grid, at the relay | 0.13 | 0.03 |
 | All workers | 0.013 | 0.003 |
 
-So summing for each worker would remove a fifth of the steady records. Summing at the relay would remove most of the second hop and of the feeders' work, but nothing more of the first hop.
+The first row matches the measured 0.84 and 0.58. Summing for each worker would remove a quarter of the steady records, and half in a drain. Summing at the relay would remove most of the second hop and of the feeders' work, but nothing more of the first hop.
 The feeders' tasks were at most 1% busy, and the whole exchange took 2 to 3% of the CPU, on workers that were 70% idle. A relay would have to decode records while it holds the lock of the exchange. Neither was built.
 
 Only sums that stay at the sender until their minute ends would nearly vanish, to about 0.1 records for each event. Each checkpoint would then store the changed sums, which moves the same records
