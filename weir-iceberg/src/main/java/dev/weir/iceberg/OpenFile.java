@@ -83,15 +83,20 @@ final class OpenFile implements Closeable {
         metrics.valueCounts(),
         metrics.nullValueCounts(),
         null,
-        removeDoubleBounds(metrics.lowerBounds()),
-        removeDoubleBounds(metrics.upperBounds()));
+        removeUnusableBounds(metrics.lowerBounds()),
+        removeUnusableBounds(metrics.upperBounds()));
   }
 
-  /** Parquet's bounds may be NaN, which Iceberg forbids. */
-  private Map<Integer, ByteBuffer> removeDoubleBounds(Map<Integer, ByteBuffer> bounds) {
+  /**
+   * Parquet's bounds may be NaN, which Iceberg forbids. It orders UUIDs as unsigned, and Iceberg's
+   * Java library as signed.
+   */
+  private Map<Integer, ByteBuffer> removeUnusableBounds(Map<Integer, ByteBuffer> bounds) {
     Map<Integer, ByteBuffer> remaining = new HashMap<>(bounds);
     for (ParquetColumn column : columns) {
-      if (column.source() instanceof Column.OfDouble) remaining.remove(column.fieldId());
+      if (column.source() instanceof Column.OfDouble
+          || (column.source() instanceof Column.OfString<?> text
+              && text.type() == Column.TextType.UUID)) remaining.remove(column.fieldId());
     }
     return remaining;
   }

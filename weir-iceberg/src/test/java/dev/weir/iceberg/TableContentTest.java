@@ -102,6 +102,20 @@ class TableContentTest {
   }
 
   @Test
+  void javaPlannerAppliesDeletesOfUuidKeys() throws IOException {
+    OutputSchema<Invoice> stream =
+        OutputSchema.forUpserts("invoices", RowFormat.forRecord(Invoice.class), List.of("uuid"));
+    try (TestOutput output = database.createOutput("")) {
+      output.prepareStreams(List.of(stream));
+      output.publishRows(1, stream, INVOICE_ROWS);
+      output.publishRows(2, stream, INVOICE_ROWS);
+      try (var tasks = output.loadTable("invoices").newScan().planFiles()) {
+        assertThat(tasks).anyMatch(task -> !task.deletes().isEmpty());
+      }
+    }
+  }
+
+  @Test
   void writesEachType() throws IOException {
     try (TestOutput output = database.createOutput("&partition=invoices.time")) {
       output.prepareStreams(List.of(INVOICES));

@@ -136,7 +136,8 @@ public final class BackupWriter implements AutoCloseable {
   }
 
   /**
-   * A copy needs no read if the latest backup has it, and it is older than {@code latestMillis}.
+   * A copy needs no read if the latest backup has it, and it is older than {@code latestMillis},
+   * and its weekly reread is not due.
    */
   private List<TableCopy> planCopies(Map<String, ObjectInfo> existingCopies, long latestMillis)
       throws IOException {
@@ -155,7 +156,11 @@ public final class BackupWriter implements AutoCloseable {
         if (existing != null
             && existing.byteCount() == table.getByteCount()
             && existing.modifiedMillis() < latestMillis
-            && latestNames.contains(existing.name())) {
+            && latestNames.contains(existing.name())
+            && !RereadSchedule.isDue(
+                id,
+                Objects.requireNonNull(latest).checkpoint().triggerEpochMillis(),
+                checkpoint.triggerEpochMillis())) {
           copyNames.put(id, existing.name());
           continue;
         }
