@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       FailureBenchmark.class,
       HeadroomBenchmark.class,
       StormBenchmark.class,
+      SoakBenchmark.class,
       SinkOutageBenchmark.class,
       ZoneBenchmark.class,
       OrderBenchmark.class,
