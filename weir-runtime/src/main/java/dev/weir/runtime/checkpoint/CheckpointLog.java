@@ -65,8 +65,19 @@ public record CheckpointLog(
   }
 
   /** Returns the {@link CheckpointManifest#backlog} of the next checkpoint. */
-  public List<CheckpointRef> listOverflow() {
+  List<CheckpointRef> listOverflow() {
     return unpublished.size() < MAX_UNPUBLISHED_COUNT ? List.of() : unpublished;
+  }
+
+  /** Returns the {@link CheckpointManifest#predecessors} of the next checkpoint. */
+  Map<String, CheckpointRef> getLastSavedBySink() {
+    Map<String, CheckpointRef> refs = new TreeMap<>();
+    sinks.forEach(
+        (sink, position) -> {
+          CheckpointRef last = position.isBehind() ? unpublished.getLast() : position.published();
+          if (last != null) refs.put(sink, last);
+        });
+    return refs;
   }
 
   /**

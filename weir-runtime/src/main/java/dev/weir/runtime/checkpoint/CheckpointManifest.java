@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     a restore point, from version 5
  * @param backlog the unpublished checkpoints that this one's save removes from the job's record,
  *     oldest first. The manifest of the first may list earlier ones. From version 7.
+ * @param predecessors by sink, its previous saved checkpoint, if it has one. The store also has
+ *     manifests that were never saved. Null unless the job combines checkpoints.
  */
 public record CheckpointManifest(
     String jobId,
@@ -37,7 +40,8 @@ public record CheckpointManifest(
     List<OperatorSnapshot> operators,
     List<StagedPart> output,
     List<ReplacedSource> replacedSources,
-    List<CheckpointRef> backlog) {
+    List<CheckpointRef> backlog,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, CheckpointRef> predecessors) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
       new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
@@ -64,12 +68,14 @@ public record CheckpointManifest(
         operators,
         output,
         replacedSources,
-        List.of());
+        List.of(), null);
   }
 
-  public CheckpointManifest withBacklog(List<CheckpointRef> refs) {
+  /** Links this manifest to the earlier checkpoints of {@code log}, in which it will be saved. */
+  public CheckpointManifest withBacklog(CheckpointLog log) {
     return new CheckpointManifest(
-        jobId, checkpoint, checkpointId, shape, sources, operators, output, replacedSources, refs);
+        jobId, checkpoint, checkpointId, shape, sources, operators, output, replacedSources, log.listOverflow(),
+ shape.getOutput().combinesCheckpoints() ? log.getLastSavedBySink() : null);
   }
 
   public CheckpointManifest(

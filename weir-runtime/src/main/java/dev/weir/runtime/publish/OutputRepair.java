@@ -1,5 +1,7 @@
 package dev.weir.runtime.publish;
 
+import dev.weir.api.sink.ChunkIterator;
+import java.util.function.BiFunction;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
@@ -23,12 +25,12 @@ import java.util.stream.Collectors;
 /**
  * Completes the output of a job of which only the snapshot store remains.
  *
- * <p>Invariant: it writes only rows of the checkpoint whose commit record is the output's last, and
+ * <p>Invariant: {@link #completeOutput} writes only rows of the checkpoint whose commit record is the output's last, and
  * only those that the sink finds missing. It adds no commit record.
  */
 public final class OutputRepair {
-  /** The job record is lost, so the output's last commit record supplies the epoch. */
-  private record RepairContext(CommitRecord commit, List<OutputSchema<?>> streams)
+  /** The job record is lost, so a commit record supplies the epoch. */
+  public record RepairContext(CommitRecord commit, List<OutputSchema<?>> streams)
       implements SessionContext {
     @Override
     public String getJobId() {
@@ -74,15 +76,17 @@ public final class OutputRepair {
               .orElseThrow(() -> incomplete);
       try (SinkSession session = sink.openSession(new RepairContext(last, streams))) {
         if (session.getLastCommit().equals(Optional.of(last)) && session.isLastCommitPartial()) {
-          publishRows(session, last, manifest.output(), objects);
+          publishRows(session, last, manifest.output(), objects, (_, chunks) -> chunks);
         }
       }
       return sink.readFinalCommit(ownerId, streams);
     }
   }
 
-  private static void publishRows(
-      SinkSession session, CommitRecord commit, List<StagedPart> parts, ObjectStore objects)
+  /** Commits one transaction. {@code converter} turns staged chunks into those of the sink. */
+  public static void publishRows(
+      SinkSession session, CommitRecord commit, List<StagedPart> parts, ObjectStore objects,
+      BiFunction<Shard, ChunkIterator, ChunkIterator> converter)
       throws IOException {
     Map<Shard, Long> rowCounts = new LinkedHashMap<>();
     parts.forEach(part -> rowCounts.merge(part.shard(), part.rowCount(), Long::sum));
@@ -91,8 +95,8 @@ public final class OutputRepair {
           parts.stream().collect(Collectors.groupingBy(StagedPart::shard)).entrySet()) {
         transaction.writeShard(
             shard.getKey(),
-            StagedOutput.iterateChunks(
-                shard.getValue(), part -> StagedOutput.readPart(objects, part)));
+            converter.apply(shard.getKey(), StagedOutput.iterateChunks(
+                shard.getValue(), part -> StagedOutput.readPart(objects, part))));
       }
       transaction.commitTransaction();
     }

@@ -36,6 +36,12 @@ public record StagedRowConverter(
   @Override
   public ChunkIterator encodeChunks(
       Sink sink, OutputSchema<?> stream, long checkpoint, ChunkIterator stagedChunks) {
+    return convertChunks(sink, stream, checkpoint, stagedChunks);
+  }
+
+  /** Is {@link #encodeChunks} for a caller without an attempt. */
+  public static ChunkIterator convertChunks(
+      Sink sink, OutputSchema<?> stream, long checkpoint, ChunkIterator stagedChunks) {
     UpsertCodec<?> codec = new UpsertCodec<>(stream);
     ColumnValues values = codec.createDecodedRow();
     return new ChunkIterator() {

@@ -1,5 +1,9 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.runtime.restore.SinkUpgrade;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.ArrayList;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
@@ -27,7 +31,7 @@ import java.util.Set;
 /**
  * Checks that the output of a job, of which only the snapshot store remains, ends exactly at the
  * checkpoint from which another job continues. That job can no longer complete its output, so this
- * check publishes the rows of that checkpoint which the sink has aborted.
+ * check publishes the rows of that checkpoint which the sink has aborted, and the backlog of each sink that is behind another.
  */
 final class OldOutputCheck {
   private final JobCatalog catalog;
@@ -44,6 +48,14 @@ final class OldOutputCheck {
 
   /** The epoch of the commit record that ends an output at the checkpoint, or -1. */
   private long endEpoch = -1;
+
+  /** The latest checkpoint at which any location of the sink ends, or 0. */
+  private long latestEnd;
+
+  private OptionalLong laterEpoch = OptionalLong.empty();
+
+  /** Is set if the checkpoint's own location of the sink ends before it. */
+  private @Nullable BacklogRepair repair;
 
   private OldOutputCheck(
       JobCatalog catalog,
@@ -62,25 +74,46 @@ final class OldOutputCheck {
    */
   static void checkOutputs(JobCatalog catalog, ObjectStore oldObjects, CheckpointManifest manifest)
       throws IOException {
+    List<OldOutputCheck> checks = new ArrayList<>();
     for (OutputShape.SinkShape sink : manifest.shape().getOutput().sinks())
-      new OldOutputCheck(catalog, oldObjects, manifest, sink).checkOutput();
+      checks.add(new OldOutputCheck(catalog, oldObjects, manifest, sink));
+    try {
+      for (OldOutputCheck check : checks) check.readEnds();
+      // A refusal names the checkpoint to start from, which is the latest of any sink.
+      checks.sort(Comparator.comparingLong(check -> -check.latestEnd));
+      long endEpoch = checks.stream().mapToLong(check -> check.endEpoch).max().orElseThrow();
+      List<BacklogRepair> repairs = new ArrayList<>();
+      for (OldOutputCheck check : checks)
+        check.findRepair().filter(_ -> endEpoch >= 0).ifPresentOrElse(repairs::add, check::checkEnd);
+      for (BacklogRepair repair : repairs) repair.publishBacklog(endEpoch);
+    } finally {
+      catalog.forgetJob(manifest.jobId());
+    }
   }
 
   /**
    * Only the lost job record says which definition ran last, so any of them may supply the output's
    * location and credentials. One of them must end at the checkpoint, and none after it. Blocks.
    */
-  private void checkOutput() throws IOException {
-    OptionalLong laterEpoch = findLatestEpochOfLaterManifests();
-    try {
-      for (String definition : ContentObjects.listNames(oldObjects, JobRecord.DEFINITION_PREFIX)) {
-        checkDefinition(definition);
-        if (endEpoch >= 0 && laterEpoch.isEmpty()) break;
-      }
-    } finally {
-      catalog.forgetJob(manifest.jobId());
+  private void readEnds() throws IOException {
+    laterEpoch = findLatestEpochOfLaterManifests();
+    for (String definition : ContentObjects.listNames(oldObjects, JobRecord.DEFINITION_PREFIX)) {
+      checkDefinition(definition);
+      if (endEpoch >= 0 && laterEpoch.isEmpty()) break;
     }
     unknownsByLocation.keySet().removeAll(locationsWithCommits);
+  }
+
+  /** The result is empty if the sink may have continued at another location. */
+  private Optional<BacklogRepair> findRepair() {
+    boolean mayHaveMoved =
+        laterEpoch.isPresent()
+            && !Set.of(savedSink.location()).containsAll(unknownsByLocation.keySet());
+    return Optional.ofNullable(repair)
+        .filter(found -> found.getEndCheckpoint() == latestEnd && !mayHaveMoved);
+  }
+
+  private void checkEnd() {
     Set<String> causes = new LinkedHashSet<>(laterEnds);
     if (causes.isEmpty() && endEpoch < 0) {
       causes.addAll(otherEnds);
@@ -124,12 +157,26 @@ final class OldOutputCheck {
               .orElse(null);
       if (output == null) return;
       location = output.sink().describeLocation();
-      if (checkedLocations.contains(location)) return;
-      recordEnd(output, JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(output)));
+      boolean canRepair =
+          repair == null
+              && manifest.predecessors() != null
+              && location.equals(savedSink.location())
+              && new SinkUpgrade(null, job.plan().getGraph()).hasSameStreams(manifest.shape(), output);
+      if (checkedLocations.contains(location) && !canRepair) return;
+      Optional<CommitRecord> last =
+          JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(output));
+      recordEnd(output, last);
+      if (canRepair && last.map(commit -> isEarlierCommit(output, commit)).orElse(true))
+        repair = new BacklogRepair(output, job.classLoader(), last.orElse(null), manifest, oldObjects);
     } catch (IOException | RuntimeException | LinkageError failure) {
       unknownsByLocation.put(
           location, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
     }
+  }
+
+  private boolean isEarlierCommit(NamedSink output, CommitRecord commit) {
+    return commit.jobId().equals(output.getOwnerId(manifest.jobId()))
+        && commit.checkpoint() < manifest.checkpoint();
   }
 
   private boolean hasSavedStreams(NamedSink output) {
@@ -155,7 +202,10 @@ final class OldOutputCheck {
     if (hasSavedStreams(output)) checkedLocations.add(location);
     if (!commit.jobId().equals(output.getOwnerId(manifest.jobId()))) {
       otherEnds.add(noCommit);
-    } else if (commit.checkpoint() != manifest.checkpoint()) {
+      return;
+    }
+    latestEnd = Math.max(latestEnd, commit.checkpoint());
+    if (commit.checkpoint() != manifest.checkpoint()) {
       (commit.checkpoint() > manifest.checkpoint() ? laterEnds : otherEnds)
           .add(
               "The output %s ends at checkpoint %d; start from that one."

@@ -29,7 +29,7 @@ final class CheckpointLogTest {
       String id = new UUID(checkpoint, checkpoint).toString();
       CheckpointManifest manifest =
           new CheckpointManifest("job", checkpoint, id, shape, List.of(), List.of(), List.of())
-              .withBacklog(log.listOverflow());
+              .withBacklog(log);
       String name = ObjectNames.createName(checkpoint, 1, "manifest-" + id);
       log =
           log.withSaved(manifest.createRef(name, 1_800_000_000_000L), manifest)

@@ -399,7 +399,7 @@ public final class AttemptController {
     CheckpointManifest manifest =
         checkpoint
             .buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism())
-            .withBacklog(job.getRecord().checkpoints().listOverflow());
+            .withBacklog(job.getRecord().checkpoints());
     getPublications().beginEarly(manifest);
     isSaveCheckRunning = true;
     new SaveCheck(job, loop, retrier, listener, saveCheckReadCount)
