@@ -1,5 +1,7 @@
 package dev.weir.runtime.checkpoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import dev.weir.api.sink.Sinks;
 import java.util.Collection;
 import java.util.List;
@@ -22,14 +24,23 @@ public record OutputShape(
     long maxCombinedRows,
     int minUpsertShardCount,
     @Nullable List<String> scannedStreams) {
-  /** {@code location} has no secrets, and {@code streams} is sorted. */
+  /**
+   * {@code location} has no secrets, and the lists are sorted.
+   *
+   * @param formerUpserts the upsert streams that have left this sink, whose rows there are outdated
+   */
   public record SinkShape(
-      String name, String location, List<String> streams, long commitIntervalMillis) {}
+      String name, String location, List<String> streams, long commitIntervalMillis,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerUpserts) {
+    public SinkShape {
+      formerUpserts = Objects.requireNonNullElse(formerUpserts, List.of());
+    }
+  }
 
   /** Returns the shape of a manifest before version 7. */
   static OutputShape createSingle(Collection<String> streams) {
     return new OutputShape(
-        List.of(new SinkShape(Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0)),
+        List.of(new SinkShape(Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0, List.of())),
         Sinks.DEFAULT_MAX_BACKLOG,
         Sinks.DEFAULT_MAX_COMBINED_ROWS,
         1,

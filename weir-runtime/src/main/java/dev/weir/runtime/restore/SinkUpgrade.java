@@ -1,5 +1,7 @@
 package dev.weir.runtime.restore;
 
+import java.util.TreeSet;
+import java.util.Set;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.NamedSink;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Fits the sinks of a new version of a job to those of its checkpoint.
  *
  * <p>Invariant: each upsert stream that gets another sink is scanned, so that the sink has the rows
- * of all saved keys.
+ * of all saved keys. That sink has never had the stream, because a scan visits no deleted key.
  */
 public final class SinkUpgrade {
   /**
@@ -124,12 +126,28 @@ public final class SinkUpgrade {
                         sink.name(),
                         sink.sink().describeLocation(),
                         sink.listStreamNames(),
-                        sink.sink().getCommitInterval().toMillis()))
+                        sink.sink().getCommitInterval().toMillis(), continueFormerUpserts(sink)))
             .toList(),
         graph.sinks().maxBacklog(),
         graph.sinks().maxCombinedRows(),
         Math.min(parallelism, MAX_UPSERT_SHARD_COUNT),
         selectScannedStreams(hasPendingKeys));
+  }
+
+  /** Refuses the return of an upsert stream from another sink to {@code sink}. */
+  private List<String> continueFormerUpserts(NamedSink sink) {
+    if (saved == null) return List.of();
+    Set<String> streams = new TreeSet<>();
+    saved.getOutput().findSink(sink.name()).ifPresent(previous -> streams.addAll(previous.formerUpserts()));
+    for (String stream : sink.listStreamNames()) {
+      if (streams.contains(stream) && isMoved(sink, stream))
+        throw new ConfigurationException(
+            "The upsert stream %s cannot return to %s, which would keep the rows of keys that were deleted since it left. Leave the stream at its sink, or start a new job with new outputs from a savepoint."
+                .formatted(stream, sink.sink().describeLocation()));
+    }
+    listSavedStreams(sink).stream().filter(saved::isUpsert).forEach(streams::add);
+    sink.listStreamNames().forEach(streams::remove);
+    return List.copyOf(streams);
   }
 
   private @Nullable List<String> selectScannedStreams(boolean hasPendingKeys) {

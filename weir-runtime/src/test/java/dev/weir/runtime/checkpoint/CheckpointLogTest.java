@@ -15,7 +15,7 @@ final class CheckpointLogTest {
     OutputShape output =
         new OutputShape(
             Stream.of("default", "lake")
-                .map(name -> new OutputShape.SinkShape(name, name, List.of(name), 0))
+                .map(name -> new OutputShape.SinkShape(name, name, List.of(name), 0, List.of()))
                 .toList(),
             10_000,
             1,

@@ -282,6 +282,25 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void refusesReturnOfUpsertStreamToItsFormerSink() {
+    ScriptedRun.runSeeds(
+        SETTINGS,
+        run -> run.job.expectSeveralSinks(run.cluster),
+        run -> {
+          run.sinksByWorkingDirectory.put("/", run.job.getSinks());
+          SimulatedSink added = run.job.addSink(run.cluster, SINK, LAKE);
+          upgradeJob(run, "/second");
+          run.waitUntil("output in the new sink", () -> !added.getPublications().isEmpty());
+          upgradeJob(run, "/third");
+          run.waitForOutputOfReadableInput();
+
+          assertThatThrownBy(() -> upgradeJob(run, "/"))
+              .hasMessageContaining("The upsert stream accounts cannot return");
+          run.waitForOutputOfReadableInput();
+        });
+  }
+
+  @Test
   void abandonsUnpublishedRowsOnlyByName() {
     runWithLake(
         _ -> {},
