@@ -1,5 +1,6 @@
 package dev.weir.iceberg;
 
+import org.apache.iceberg.util.PropertyUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class TableCommits {
   /** The checkpoint of a table's latest rows, as a table property and in a snapshot's summary. */
   static final String CHECKPOINT_PROPERTY = "weir.checkpoint";
+
+  /** The sequence number of the snapshot that has set the property {@link #CHECKPOINT_PROPERTY}. */
+  private static final String SEQUENCE_PROPERTY = "weir.sequence-number";
 
   private static final int MAX_TRY_COUNT = 10;
   private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(20);
@@ -78,7 +82,10 @@ final class TableCommits {
     if (checkpoint != null) snapshot.set(CHECKPOINT_PROPERTY, checkpoint);
     snapshot.commit();
     UpdateProperties properties = transaction.updateProperties();
-    if (checkpoint != null) properties.set(CHECKPOINT_PROPERTY, checkpoint);
+    if (checkpoint != null) {
+      long sequenceNumber = transaction.currentMetadata().currentSnapshot().sequenceNumber();
+      properties.set(CHECKPOINT_PROPERTY, checkpoint).set(SEQUENCE_PROPERTY, Long.toString(sequenceNumber));
+    }
     change.properties().forEach(properties::set);
     properties.commit();
   }
@@ -97,13 +104,15 @@ final class TableCommits {
 
   /**
    * Returns the checkpoint of the latest rows that readers of {@code table} see, or 0. The
-   * snapshots reveal a rollback, and the property outlasts their expiry.
+   * snapshots reveal a rollback, and the property outlasts their expiry. The result is also 0 after a rollback to a snapshot whose checkpoint has expired.
    */
   static long findCheckpoint(Table table) {
     if (table.currentSnapshot() == null) return 0;
+    long sequenceNumber = PropertyUtil.propertyAsLong(table.properties(), SEQUENCE_PROPERTY, 0);
     for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
       String checkpoint = snapshot.summary().get(CHECKPOINT_PROPERTY);
       if (checkpoint != null) return Long.parseLong(checkpoint);
+      if (snapshot.sequenceNumber() < sequenceNumber) return 0;
     }
     return Long.parseLong(table.properties().getOrDefault(CHECKPOINT_PROPERTY, "0"));
   }

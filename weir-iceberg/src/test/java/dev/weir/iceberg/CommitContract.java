@@ -170,6 +170,20 @@ abstract class CommitContract {
     assertThat(output.readRows("events")).hasSize(2);
   }
 
+  @Test
+  void haltsIfTableWasRolledBackToCompaction() throws IOException {
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      compactTable("events");
+      long compactionId = output.loadTable("events").currentSnapshot().snapshotId();
+      output.publishCheckpoint(session, 2);
+      output.loadTable("events").manageSnapshots().rollbackTo(compactionId).commit();
+    }
+    assertThatThrownBy(() -> output.openSession(2))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("events is behind the table weir_commits");
+  }
+
   /** Fails the first publication before its commit number {@code commitIndex}. */
   String failPublication(int commitIndex) throws IOException {
     try (SinkSession session = output.openSession(1)) {
