@@ -1,6 +1,5 @@
 package dev.weir.runtime.checkpoint;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
@@ -41,7 +40,7 @@ public record CheckpointManifest(
     List<StagedPart> output,
     List<ReplacedSource> replacedSources,
     List<CheckpointRef> backlog,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, CheckpointRef> predecessors) {
+    @Nullable Map<String, CheckpointRef> predecessors) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
       new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
