@@ -1,6 +1,5 @@
 package dev.weir.runtime.checkpoint;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import dev.weir.api.sink.Sinks;
 import java.util.Collection;
@@ -31,7 +30,7 @@ public record OutputShape(
    */
   public record SinkShape(
       String name, String location, List<String> streams, long commitIntervalMillis,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> formerUpserts) {
+      List<String> formerUpserts) {
     public SinkShape {
       formerUpserts = Objects.requireNonNullElse(formerUpserts, List.of());
     }
