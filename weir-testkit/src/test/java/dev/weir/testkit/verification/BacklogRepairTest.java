@@ -53,9 +53,10 @@ final class BacklogRepairTest {
           Sinks newSinks = new Sinks(next.addSink(SINK));
           next.startNodes(
               (_, arguments) ->
-                  arguments.resolvePath("").toString().equals("/new")
-                      ? run.job.buildPipeline(newSinks)
-                      : run.job.buildPipeline());
+{
+                  var _ = arguments.getRequiredSetting(Scenario.JOB_FLAG);
+                  boolean isNew = arguments.resolvePath("").toString().equals("/new");
+                  return run.job.buildPipeline(isNew ? newSinks : run.job.getSinks());});
           try (next) {
             int publicationCount = lake.getPublications().size();
             assertThatThrownBy(() -> continueJob(run, next, jobId, end - 1))
