@@ -1,6 +1,5 @@
 package dev.weir.iceberg;
 
-import org.apache.iceberg.util.PropertyUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.util.PropertyUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,9 @@ final class TableCommits {
     UpdateProperties properties = transaction.updateProperties();
     if (checkpoint != null) {
       long sequenceNumber = transaction.currentMetadata().currentSnapshot().sequenceNumber();
-      properties.set(CHECKPOINT_PROPERTY, checkpoint).set(SEQUENCE_PROPERTY, Long.toString(sequenceNumber));
+      properties
+          .set(CHECKPOINT_PROPERTY, checkpoint)
+          .set(SEQUENCE_PROPERTY, Long.toString(sequenceNumber));
     }
     change.properties().forEach(properties::set);
     properties.commit();
@@ -104,7 +106,8 @@ final class TableCommits {
 
   /**
    * Returns the checkpoint of the latest rows that readers of {@code table} see, or 0. The
-   * snapshots reveal a rollback, and the property outlasts their expiry. The result is also 0 after a rollback to a snapshot whose checkpoint has expired.
+   * snapshots reveal a rollback, and the property outlasts their expiry. The result is also 0 after
+   * a rollback to a snapshot whose checkpoint has expired.
    */
   static long findCheckpoint(Table table) {
     if (table.currentSnapshot() == null) return 0;

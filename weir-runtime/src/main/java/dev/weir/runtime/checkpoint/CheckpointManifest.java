@@ -67,14 +67,23 @@ public record CheckpointManifest(
         operators,
         output,
         replacedSources,
-        List.of(), null);
+        List.of(),
+        null);
   }
 
   /** Links this manifest to the earlier checkpoints of {@code log}, in which it will be saved. */
   public CheckpointManifest withBacklog(CheckpointLog log) {
     return new CheckpointManifest(
-        jobId, checkpoint, checkpointId, shape, sources, operators, output, replacedSources, log.listOverflow(),
- shape.getOutput().combinesCheckpoints() ? log.getLastSavedBySink() : null);
+        jobId,
+        checkpoint,
+        checkpointId,
+        shape,
+        sources,
+        operators,
+        output,
+        replacedSources,
+        log.listOverflow(),
+        shape.getOutput().combinesCheckpoints() ? log.getLastSavedBySink() : null);
   }
 
   public CheckpointManifest(

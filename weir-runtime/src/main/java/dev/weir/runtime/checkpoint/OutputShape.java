@@ -1,9 +1,9 @@
 package dev.weir.runtime.checkpoint;
 
-import java.util.Objects;
 import dev.weir.api.sink.Sinks;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,10 @@ public record OutputShape(
    * @param formerUpserts the upsert streams that have left this sink, whose rows there are outdated
    */
   public record SinkShape(
-      String name, String location, List<String> streams, long commitIntervalMillis,
+      String name,
+      String location,
+      List<String> streams,
+      long commitIntervalMillis,
       List<String> formerUpserts) {
     public SinkShape {
       formerUpserts = Objects.requireNonNullElse(formerUpserts, List.of());
@@ -39,7 +42,9 @@ public record OutputShape(
   /** Returns the shape of a manifest before version 7. */
   static OutputShape createSingle(Collection<String> streams) {
     return new OutputShape(
-        List.of(new SinkShape(Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0, List.of())),
+        List.of(
+            new SinkShape(
+                Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0, List.of())),
         Sinks.DEFAULT_MAX_BACKLOG,
         Sinks.DEFAULT_MAX_COMBINED_ROWS,
         1,

@@ -1,9 +1,8 @@
 package dev.weir.runtime.publish;
 
-import dev.weir.api.sink.ChunkIterator;
-import java.util.function.BiFunction;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.graph.NamedSink;
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.SessionContext;
@@ -20,13 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /**
  * Completes the output of a job of which only the snapshot store remains.
  *
- * <p>Invariant: {@link #completeOutput} writes only rows of the checkpoint whose commit record is the output's last, and
- * only those that the sink finds missing. It adds no commit record.
+ * <p>Invariant: {@link #completeOutput} writes only rows of the checkpoint whose commit record is
+ * the output's last, and only those that the sink finds missing. It adds no commit record.
  */
 public final class OutputRepair {
   /** The job record is lost, so a commit record supplies the epoch. */
@@ -85,7 +85,10 @@ public final class OutputRepair {
 
   /** Commits one transaction. {@code converter} turns staged chunks into those of the sink. */
   public static void publishRows(
-      SinkSession session, CommitRecord commit, List<StagedPart> parts, ObjectStore objects,
+      SinkSession session,
+      CommitRecord commit,
+      List<StagedPart> parts,
+      ObjectStore objects,
       BiFunction<Shard, ChunkIterator, ChunkIterator> converter)
       throws IOException {
     Map<Shard, Long> rowCounts = new LinkedHashMap<>();
@@ -95,8 +98,10 @@ public final class OutputRepair {
           parts.stream().collect(Collectors.groupingBy(StagedPart::shard)).entrySet()) {
         transaction.writeShard(
             shard.getKey(),
-            converter.apply(shard.getKey(), StagedOutput.iterateChunks(
-                shard.getValue(), part -> StagedOutput.readPart(objects, part))));
+            converter.apply(
+                shard.getKey(),
+                StagedOutput.iterateChunks(
+                    shard.getValue(), part -> StagedOutput.readPart(objects, part))));
       }
       transaction.commitTransaction();
     }

@@ -1,7 +1,5 @@
 package dev.weir.runtime.restore;
 
-import java.util.TreeSet;
-import java.util.Set;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.NamedSink;
@@ -10,6 +8,8 @@ import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OutputShape;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +126,8 @@ public final class SinkUpgrade {
                         sink.name(),
                         sink.sink().describeLocation(),
                         sink.listStreamNames(),
-                        sink.sink().getCommitInterval().toMillis(), continueFormerUpserts(sink)))
+                        sink.sink().getCommitInterval().toMillis(),
+                        continueFormerUpserts(sink)))
             .toList(),
         graph.sinks().maxBacklog(),
         graph.sinks().maxCombinedRows(),
@@ -138,7 +139,10 @@ public final class SinkUpgrade {
   private List<String> continueFormerUpserts(NamedSink sink) {
     if (saved == null) return List.of();
     Set<String> streams = new TreeSet<>();
-    saved.getOutput().findSink(sink.name()).ifPresent(previous -> streams.addAll(previous.formerUpserts()));
+    saved
+        .getOutput()
+        .findSink(sink.name())
+        .ifPresent(previous -> streams.addAll(previous.formerUpserts()));
     for (String stream : sink.listStreamNames()) {
       if (streams.contains(stream) && isMoved(sink, stream))
         throw new ConfigurationException(

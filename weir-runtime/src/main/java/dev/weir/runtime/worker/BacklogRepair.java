@@ -87,10 +87,9 @@ record BacklogRepair(
   }
 
   private boolean isEnd(@Nullable CheckpointRef ref) {
-    return ref == null || end == null
-        ? ref == null && end == null
-        : ref.checkpoint() == end.checkpoint()
-            && Objects.equals(ref.checkpointId(), end.checkpointId());
+    if (ref == null || end == null) return ref == null && end == null;
+    return ref.checkpoint() == end.checkpoint()
+        && Objects.equals(ref.checkpointId(), end.checkpointId());
   }
 
   private CheckpointManifest readManifest(CheckpointRef ref) throws IOException {
@@ -110,7 +109,8 @@ record BacklogRepair(
             .openSession(
                 new OutputRepair.RepairContext(
                     target.createCommitRecord(epoch, output.name()), output.streams()))) {
-      if (!session.getLastCommit().equals(Optional.ofNullable(end)) || session.isLastCommitPartial())
+      if (!session.getLastCommit().equals(Optional.ofNullable(end))
+          || session.isLastCommitPartial())
         throw new ConfigurationException(
             "Another process is writing to the output %s. End all processes of the old cluster, and repeat the submission."
                 .formatted(output.sink().describeLocation()));

@@ -1,9 +1,5 @@
 package dev.weir.runtime.worker;
 
-import dev.weir.runtime.restore.SinkUpgrade;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.ArrayList;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
@@ -13,11 +9,14 @@ import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.OutputRepair;
+import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,11 +26,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the output of a job, of which only the snapshot store remains, ends exactly at the
  * checkpoint from which another job continues. That job can no longer complete its output, so this
- * check publishes the rows of that checkpoint which the sink has aborted, and the backlog of each sink that is behind another.
+ * check publishes the rows of that checkpoint which the sink has aborted, and the backlog of each
+ * sink that is behind another.
  */
 final class OldOutputCheck {
   private final JobCatalog catalog;
@@ -84,7 +85,10 @@ final class OldOutputCheck {
       long endEpoch = checks.stream().mapToLong(check -> check.endEpoch).max().orElseThrow();
       List<BacklogRepair> repairs = new ArrayList<>();
       for (OldOutputCheck check : checks)
-        check.findRepair().filter(_ -> endEpoch >= 0).ifPresentOrElse(repairs::add, check::checkEnd);
+        check
+            .findRepair()
+            .filter(_ -> endEpoch >= 0)
+            .ifPresentOrElse(repairs::add, check::checkEnd);
       for (BacklogRepair repair : repairs) repair.publishBacklog(endEpoch);
     } finally {
       catalog.forgetJob(manifest.jobId());
@@ -161,13 +165,15 @@ final class OldOutputCheck {
           repair == null
               && manifest.predecessors() != null
               && location.equals(savedSink.location())
-              && new SinkUpgrade(null, job.plan().getGraph()).hasSameStreams(manifest.shape(), output);
+              && new SinkUpgrade(null, job.plan().getGraph())
+                  .hasSameStreams(manifest.shape(), output);
       if (checkedLocations.contains(location) && !canRepair) return;
       Optional<CommitRecord> last =
           JobScheduler.callWithClassLoader(job.classLoader(), () -> readEnd(output));
       recordEnd(output, last);
       if (canRepair && last.map(commit -> isEarlierCommit(output, commit)).orElse(true))
-        repair = new BacklogRepair(output, job.classLoader(), last.orElse(null), manifest, oldObjects);
+        repair =
+            new BacklogRepair(output, job.classLoader(), last.orElse(null), manifest, oldObjects);
     } catch (IOException | RuntimeException | LinkageError failure) {
       unknownsByLocation.put(
           location, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));

@@ -31,7 +31,8 @@ final class BacklogRepairTest {
   void completesSinkThatIsBehind(boolean hasCommit) {
     ScriptedRun.runSeeds(
         SETTINGS,
-        run -> run.job.addSink(run.cluster, SINK, "accounts", "windows").setRefusesCommits(!hasCommit),
+        run ->
+            run.job.addSink(run.cluster, SINK, "accounts", "windows").setRefusesCommits(!hasCommit),
         run -> {
           SimulatedSink lake = run.job.listSinks().getLast();
           if (hasCommit) {
@@ -52,11 +53,11 @@ final class BacklogRepairTest {
           next.getMetadata().restoreBackup(Map.of());
           Sinks newSinks = new Sinks(next.addSink(SINK));
           next.startNodes(
-              (_, arguments) ->
-{
-                  var _ = arguments.getRequiredSetting(Scenario.JOB_FLAG);
-                  boolean isNew = arguments.resolvePath("").toString().equals("/new");
-                  return run.job.buildPipeline(isNew ? newSinks : run.job.getSinks());});
+              (_, arguments) -> {
+                var _ = arguments.getRequiredSetting(Scenario.JOB_FLAG);
+                boolean isNew = arguments.resolvePath("").toString().equals("/new");
+                return run.job.buildPipeline(isNew ? newSinks : run.job.getSinks());
+              });
           try (next) {
             int publicationCount = lake.getPublications().size();
             assertThatThrownBy(() -> continueJob(run, next, jobId, end - 1))
@@ -92,10 +93,14 @@ final class BacklogRepairTest {
       ScriptedRun run, SimulatedCluster cluster, String jobId, long checkpoint) {
     ClusterClient client = new ClusterClient(cluster);
     run.loop.waitUntil(
-        () -> client.findStatus().filter(status -> !status.workers().isEmpty()).isPresent(), TIMEOUT);
+        () -> client.findStatus().filter(status -> !status.workers().isEmpty()).isPresent(),
+        TIMEOUT);
     JobSubmission submission =
-        run.operator.createSubmission(3, "/new", new SavepointOrigin(jobId, checkpoint, false, false));
-    assertThat(client.sendRequest(control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
+        run.operator.createSubmission(
+            3, "/new", new SavepointOrigin(jobId, checkpoint, false, false));
+    assertThat(
+            client.sendRequest(
+                control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
         .isPresent();
   }
 }
