@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record KafkaLocation(String servers, String topic, Map<String, String> clientProperties) {
   private static final Pattern PATTERN =
       Pattern.compile("kafka://([^/@]+:\\d+)/([\\w.-]+)(?:\\?[^@]*)?");
-  private static final long FIRST_OFFSET = -1;
+  static final long FIRST_OFFSET = -1;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -129,6 +130,19 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
   public long scanPartition(
       int partition, long startOffset, Consumer<ConsumerRecord<byte[], byte[]>> action)
       throws IOException {
+    return scanPartitionWhile(
+        partition,
+        startOffset,
+        record -> {
+          action.accept(record);
+          return true;
+        });
+  }
+
+  /** Ends early at the first record for which {@code action} is false, and returns its offset. */
+  long scanPartitionWhile(
+      int partition, long startOffset, Predicate<ConsumerRecord<byte[], byte[]>> action)
+      throws IOException {
     TopicPartition topicPartition = new TopicPartition(topic, partition);
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer(/* offsetReset= */ "none")) {
       consumer.assign(List.of(topicPartition));
@@ -146,7 +160,9 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
       consumer.seek(topicPartition, position);
       long progressNanos = System.nanoTime();
       while (position < endOffset) {
-        consumer.poll(POLL_TIMEOUT).forEach(action);
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+          if (!action.test(record)) return record.offset();
+        }
         if (consumer.position(topicPartition) > position) {
           position = consumer.position(topicPartition);
           progressNanos = System.nanoTime();

@@ -5,12 +5,34 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
 /** Output in the topics {@code PREFIX.STREAM} and {@code PREFIX.commits}. */
 record KafkaOutput(KafkaLocation prefix) implements OutputReader {
+  private record PartitionSplit(KafkaLocation topic, int partition, RowStream stream)
+      implements Split {
+    @Override
+    public void scanRows(ObjLongConsumer<Row> action) throws IOException {
+      scanRowsUpTo(Long.MAX_VALUE, action);
+    }
+
+    @Override
+    public void scanRowsUpTo(long lastCheckpoint, ObjLongConsumer<Row> action) throws IOException {
+      topic.scanPartitionWhile(
+          partition,
+          KafkaLocation.FIRST_OFFSET,
+          record -> {
+            long checkpoint = readCheckpoint(record);
+            if (checkpoint > lastCheckpoint) return false;
+            action.accept(Row.parseJson(stream, record.value()), checkpoint);
+            return true;
+          });
+    }
+  }
+
   @Override
   public List<Commit> readCommits() throws IOException {
     KafkaLocation topic = prefix.resolveTopic("commits");
@@ -30,16 +52,7 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
     for (RowStream stream : streams) {
       KafkaLocation topic = prefix.resolveTopic(stream.getName());
       IntStream.range(0, topic.countPartitions())
-          .forEach(
-              partition ->
-                  splits.add(
-                      action ->
-                          topic.scanPartition(
-                              partition,
-                              record ->
-                                  action.accept(
-                                      Row.parseJson(stream, record.value()),
-                                      readCheckpoint(record)))));
+          .forEach(partition -> splits.add(new PartitionSplit(topic, partition, stream)));
     }
     return splits;
   }

@@ -16,6 +16,11 @@ public interface OutputReader {
   interface Split {
     /** Passes each row and its checkpoint to {@code action}, in the order of the output. */
     void scanRows(ObjLongConsumer<Row> action) throws IOException;
+
+    /** Is like {@link #scanRows}, but may end at the first row after {@code lastCheckpoint}. */
+    default void scanRowsUpTo(long lastCheckpoint, ObjLongConsumer<Row> action) throws IOException {
+      scanRows(action);
+    }
   }
 
   /** Reads the commit records as they become visible. */

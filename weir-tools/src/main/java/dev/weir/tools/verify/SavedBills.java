@@ -85,7 +85,7 @@ final class SavedBills {
     return Boolean.TRUE.equals(commits.get(commitIndex).isComplete());
   }
 
-  /** Reads which bills the commits of the scans have. */
+  /** Reads which bills the commits of the scans have. Every shard needs all of them. */
   void readOutput(OutputReader output, int threadCount) throws IOException {
     if (scans.isEmpty()) return;
     List<Commit> scanCommits =
@@ -100,7 +100,8 @@ final class SavedBills {
       tasks.add(
           () -> {
             LongStream.Builder hashes = LongStream.builder();
-            split.scanRows(
+            split.scanRowsUpTo(
+                scanCommits.getLast().checkpoint(),
                 (row, checkpoint) -> {
                   if (checkpoints.contains(checkpoint))
                     hashes.add(computeHash(row.getValue(0), row.getValue(1), checkpoint));
