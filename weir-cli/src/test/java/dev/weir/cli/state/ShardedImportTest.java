@@ -74,6 +74,40 @@ class ShardedImportTest extends ProcessTest {
     }
   }
 
+  /** Lists, before each intermediate object, a try of its upload that the store has discarded. */
+  private record AbandonedTryStore(ObjectStore store) implements ObjectStore {
+    @Override
+    public List<ObjectInfo> listObjects(String prefix) throws IOException {
+      List<ObjectInfo> objects = new ArrayList<>();
+      for (ObjectInfo object : store.listObjects(prefix)) {
+        if (object.name().contains("/work/"))
+          objects.add(new ObjectInfo(object.name().replaceFirst(".$", ""), object.byteCount()));
+        objects.add(object);
+      }
+      return objects;
+    }
+
+    @Override
+    public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+      store.putObject(name, bytes, offset, length);
+    }
+
+    @Override
+    public void deleteObjects(Collection<String> names) throws IOException {
+      store.deleteObjects(names);
+    }
+
+    @Override
+    public byte[] getObject(String name) throws IOException {
+      return store.getObject(name);
+    }
+
+    @Override
+    public byte[] getRange(String name, long offset, int length) throws IOException {
+      return store.getRange(name, offset, length);
+    }
+  }
+
   private interface Step {
     void runStep(StateImport stateImport) throws IOException, InterruptedException;
   }
@@ -151,6 +185,16 @@ class ShardedImportTest extends ProcessTest {
 
     assertThatThrownBy(() -> createImport(0, "shard-0", store).buildRanges())
         .hasMessageContaining("CRC32C");
+  }
+
+  @Test
+  void readsConfirmedResultAfterListingAbandonedTry() throws Exception {
+    createImport(0, "shard-0", store).readRows();
+    createImport(1, "shard-1", store).readRows();
+    ObjectStore listingStore = new AbandonedTryStore(store);
+
+    assertThat(createImport(0, "shard-0", listingStore).buildRanges()).isEmpty();
+    assertThat(createImport(1, "shard-1", listingStore).buildRanges()).isPresent();
   }
 
   /** Kills the step at ever later writes until it succeeds, and returns the number of kills. */

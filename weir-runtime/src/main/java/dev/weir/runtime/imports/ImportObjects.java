@@ -5,16 +5,17 @@ import dev.weir.runtime.checkpoint.DocumentFormat;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The intermediate results of an import, below {@code work/}.
@@ -59,13 +60,27 @@ final class ImportObjects {
       var _ = objects.uploadObject(createNames(prefix + key), format.encodeDocument(result));
     }
 
-    /** Returns the name of one result for each key. */
-    Map<String, String> listNamesByKey(ObjectStore objects) throws IOException {
-      Map<String, String> namesByKey = new HashMap<>();
-      for (ObjectInfo object : objects.listObjects(prefix))
-        namesByKey.putIfAbsent(
-            object.name().substring(prefix.length()).split("\\.", 2)[0], object.name());
-      return namesByKey;
+    /** Returns the listed names of each key's results. */
+    Map<String, List<String>> listNamesByKey(ObjectStore objects) throws IOException {
+      return objects.listObjects(prefix).stream()
+          .map(ObjectInfo::name)
+          .collect(
+              Collectors.groupingBy(name -> name.substring(prefix.length()).split("\\.", 2)[0]));
+    }
+
+    /**
+     * Reads any of {@code names}. A store may list a try of an upload that was abandoned for
+     * another, and then discard it.
+     */
+    T readResult(ObjectStore objects, List<String> names) throws IOException {
+      for (String name : names.subList(0, names.size() - 1)) {
+        try {
+          return format.readDocument(objects, name);
+        } catch (ObjectNotFoundException _) {
+          // The next name may be the confirmed try.
+        }
+      }
+      return format.readDocument(objects, names.getLast());
     }
 
     void deleteResults(ObjectStore objects, String keyPrefix) throws IOException {

@@ -147,13 +147,13 @@ public final class StateImport {
   }
 
   private void storeRows(List<PartitionRead> reads) throws IOException, InterruptedException {
-    Map<String, String> storedNames = PARTITIONS.listNamesByKey(objects);
+    Map<String, List<String>> namesByKey = PARTITIONS.listNamesByKey(objects);
     List<Callable<PartitionRows>> calls = new ArrayList<>();
     for (PartitionRead read : reads) {
-      String storedName = storedNames.get(read.digest());
+      List<String> storedNames = namesByKey.get(read.digest());
       calls.add(
           () -> {
-            if (storedName != null) return PARTITIONS.format().readDocument(objects, storedName);
+            if (storedNames != null) return PARTITIONS.readResult(objects, storedNames);
             PartitionRows rows = read.call().call();
             PARTITIONS.storeResult(objects, read.digest(), rows);
             progressListener.accept(
@@ -167,17 +167,16 @@ public final class StateImport {
 
   /** Returns the partitions of all shards, in the order of their rows. */
   private List<PartitionRows> loadPartitions() throws IOException {
-    Map<String, String> namesByKey = SHARDS.listNamesByKey(objects);
+    Map<String, List<String>> namesByKey = SHARDS.listNamesByKey(objects);
     Map<String, Integer> shardsByDigest = new HashMap<>();
     List<PartitionRows> partitions = new ArrayList<>();
     for (int index = 0; index < plan.shardCount(); index++) {
-      String objectName = namesByKey.get(index + "-" + planDigest);
-      if (objectName == null)
+      List<String> names = namesByKey.get(index + "-" + planDigest);
+      if (names == null)
         throw createRefusal(
             "--step read of --shard %d has not succeeded with this job, its parameters, and this --watermark, --parallelism and --shards"
                 .formatted(index));
-      for (PartitionRows partition :
-          SHARDS.format().readDocument(objects, objectName).partitions()) {
+      for (PartitionRows partition : SHARDS.readResult(objects, names).partitions()) {
         Integer otherIndex = shardsByDigest.put(partition.digest(), index);
         if (otherIndex != null)
           throw createRefusal(
@@ -212,7 +211,7 @@ public final class StateImport {
       }
     }
     var _ = ParallelCalls.runCalls(resources.threadCount(), calls);
-    Map<String, String> namesByKey = RANGES.listNamesByKey(objects);
+    Map<String, List<String>> namesByKey = RANGES.listNamesByKey(objects);
     if (!keysByFunction.values().stream().allMatch(namesByKey.keySet()::containsAll))
       return !namesByKey.keySet().containsAll(ownKeys); // Only a completion deletes results.
     storeManifest(checkpointId, partitions, keysByFunction, namesByKey);
@@ -247,15 +246,14 @@ public final class StateImport {
       String checkpointId,
       List<PartitionRows> partitions,
       Map<String, List<String>> keysByFunction,
-      Map<String, String> namesByKey)
+      Map<String, List<String>> namesByKey)
       throws IOException {
     List<OperatorSnapshot> operators = new ArrayList<>();
     long rowCount = 0;
     for (OperatorSnapshot operator : plan.template().operators()) {
       List<StateHandle> handles = new ArrayList<>();
       for (String key : keysByFunction.getOrDefault(operator.name(), List.of())) {
-        RangeState state =
-            RANGES.format().readDocument(objects, Objects.requireNonNull(namesByKey.get(key)));
+        RangeState state = RANGES.readResult(objects, Objects.requireNonNull(namesByKey.get(key)));
         handles.add(state.handle());
         rowCount += state.rowCount();
       }
