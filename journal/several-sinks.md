@@ -13,7 +13,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Thousands of unpublished checkpoints | A list in the record, 190 bytes each; a listing of the store, which also has unsaved manifests; a pointer in each manifest, one serial read each | At 32 entries the list moves into the next manifest. That needs no further write, and 3,600 checkpoints take about 116 serial reads. The log stays below 8 KB at 5,000 |
 | Garbage | Keep all until the slowest sink has it; or read the backlog's manifests for their objects | State follows the fastest sink. Bundles, spills and manifests, known by name, follow the slowest |
 | The backlog's unit | Time; bytes | Checkpoints. By time, two hours without workers would fill it. Bytes would need a sum that survives the leader |
-| A sink's identity | Its location, which may change | The name of a stream, appended to the job id in its commit records. Swapped or aliased outputs would otherwise pass as "already published" |
+| A sink's identity | Its location, which may change | A name, first that of a stream ([later rules](lagging-sinks-and-new-jobs.md)), appended to the job id in its commit records. Swapped or aliased outputs would otherwise pass as "already published" |
 | Shards of combined upserts | The sink's count, which is 1 for PostgreSQL | A multiple of it, up to the parallelism, so all workers combine |
 | A preparation or a probe | Asks all sinks | It skips an unchanged sink, or one that two workers in turn could not reach. A new partition or a cut-off worker would otherwise wait for the lake |
 | A stream in two sinks | Built in | The job writes it under two names |

@@ -36,7 +36,8 @@ public final class SinkUpgrade {
   public SinkUpgrade(@Nullable JobShape saved, JobGraph graph) {
     this.saved = saved;
     this.graph = graph;
-    sinks = graph.listSinks(saved == null ? List.of() : saved.getOutput().listSinkNames());
+    sinks =
+        saved == null ? graph.listSinks(List.of()) : SinkNames.listSinks(graph, saved.getOutput());
   }
 
   public List<NamedSink> getSinks() {

@@ -9,6 +9,7 @@ import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.publish.OutputCheck;
 import dev.weir.runtime.publish.OutputRepair;
+import dev.weir.runtime.restore.SinkNames;
 import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectInfo;
@@ -155,7 +156,7 @@ final class OldOutputCheck {
       JobCatalog.LoadedJob job =
           catalog.loadJob(manifest.jobId(), definition, manifest.shape().parameters().keySet());
       NamedSink output =
-          job.plan().getGraph().listSinks(List.of(savedSink.name())).stream()
+          SinkNames.listSinks(job.plan().getGraph(), manifest.shape().getOutput()).stream()
               .filter(sink -> sink.name().equals(savedSink.name()))
               .findFirst()
               .orElse(null);

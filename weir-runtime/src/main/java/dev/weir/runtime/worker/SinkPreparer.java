@@ -7,6 +7,7 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.OutputCheck;
@@ -105,11 +106,30 @@ final class SinkPreparer {
       if (isUnchanged(sink)) continue;
       String ownerId = sink.getOwnerId(command.job().id());
       Optional<CommitRecord> lastCommit = caller.callServer(sink.sink()::readLastCommit);
+      if (lastCommit.isEmpty()) checkNotReplaced(sink);
       // In a trial, the job's own output advances while it is being checked.
       if (!isTrial || lastCommit.filter(commit -> commit.jobId().equals(ownerId)).isEmpty())
         OutputCheck.checkLastCommit(sink.sink(), lastCommit, ownerId, log.getPosition(sink.name()));
       if (!isTrial) OutputCheck.checkOffsets(sink, lastCommit, objects, log);
     }
+  }
+
+  /** An empty output at another address may be a new one, or a move that has lost the data. */
+  private void checkNotReplaced(NamedSink sink) {
+    if (saved == null
+        || !saved.getOutput().combinesCheckpoints()
+        || command.job().checkpoints().getPosition(sink.name()).published() == null) return;
+    String location = sink.sink().describeLocation();
+    String previous =
+        saved
+            .getOutput()
+            .findSink(sink.name())
+            .map(OutputShape.SinkShape::location)
+            .orElse(location);
+    if (!previous.equals(location))
+      throw new ConfigurationException(
+          "The sink %s cannot change from %s to %s, which has no commit record. A sink that changes its location must keep its data. Copy the output there, or start a new job with new outputs from a savepoint."
+              .formatted(sink.name(), previous, location));
   }
 
   /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */

@@ -31,6 +31,7 @@ import dev.weir.runtime.publish.SessionSlot;
 import dev.weir.runtime.publish.SinkPublishers;
 import dev.weir.runtime.publish.StagedOutput;
 import dev.weir.runtime.restore.DefinitionCheck;
+import dev.weir.runtime.restore.SinkNames;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
@@ -365,7 +366,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   private List<NamedSink> listSinks(ExecutionPlan plan) {
-    return plan.getGraph().listSinks(deployment.shape().getOutput().listSinkNames());
+    return SinkNames.listSinks(plan.getGraph(), deployment.shape().getOutput());
   }
 
   private void triggerCheckpoint(Command.Trigger trigger) {

@@ -66,12 +66,21 @@ final class MonitoredJob {
   /** Gives {@code streams} a sink of their own in the pipelines that are built from now on. */
   SimulatedSink addSink(
       SimulatedCluster cluster, SimulatedSink.Settings sinkSettings, String... streams) {
+    return addSink(cluster, sinkSettings, streams[0], List.of(streams));
+  }
+
+  /** {@code sinkName} is the name that the engine is expected to give the sink. */
+  SimulatedSink addSink(
+      SimulatedCluster cluster,
+      SimulatedSink.Settings sinkSettings,
+      String sinkName,
+      List<String> streams) {
     expectSeveralSinks(cluster);
     SimulatedSink added = cluster.addSink(sinkSettings);
-    added.setLocation("the simulated output of " + streams[0]);
+    added.setLocation("the simulated output of " + sinkName);
     added.setTransactionObserver(protocolChecker::checkTransaction);
-    sinksChecker.addSink(streams[0], added);
-    otherSinks.put(streams[0], added);
+    sinksChecker.addSink(sinkName, added);
+    otherSinks.put(sinkName, added);
     for (String stream : streams) sinks = sinks.withSink(stream, added);
     return added;
   }

@@ -301,6 +301,27 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void movesStreamAfterWhichItsSinkIsNamed() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          run.sinksByWorkingDirectory.put("/", run.job.getSinks());
+          SimulatedSink added = run.job.addSink(run.cluster, SINK, LAKE + "-2", List.of(LAKE));
+          run.sinksByWorkingDirectory.put(
+              "/replaced", run.job.getSinks().withSink("windows", added));
+          assertThatThrownBy(() -> upgradeJob(run, "/replaced"))
+              .hasMessageContaining("A sink that changes its location must keep its data");
+
+          upgradeJob(run, "/second");
+          run.cluster.crashNode("worker0", Duration.ofSeconds(1).toNanos());
+
+          endOutage(run, added);
+          endOutage(run, lake);
+          assertThat(getLakeStatus(run).streams()).containsExactly("windows");
+        });
+  }
+
+  @Test
   void abandonsUnpublishedRowsOnlyByName() {
     runWithLake(
         _ -> {},
