@@ -37,7 +37,7 @@ The figures are medians in ms. "Slow" adds `delay-millis=4 pause-millis=150`. Th
 
 ## Not taken
 
-None of these was built.
+None of these was built. [A later analysis](publication-round-trips.md) has more on the first.
 
 | Option | Why not |
 | --- | --- |

@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Forwards ports of {@link #HOST} to the same ports of 127.0.0.1, with a delay or a rate limit. */
@@ -22,6 +23,7 @@ public final class LinkProxy implements AutoCloseable {
   private final LongAdder forwardedBytes = new LongAdder();
   private volatile long delayNanos;
   private volatile double nanosPerByte;
+  private volatile double portNanosPerByte;
 
   public void forwardPort(int port) throws IOException {
     ServerSocket listener = new ServerSocket(port, 1024, InetAddress.ofLiteral(HOST));
@@ -40,8 +42,13 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   /** Limits each direction. The excess waits in the socket buffers and in the sender. */
-  public void limitRate(double bytesPerSecond) {
+  void limitRate(double bytesPerSecond) {
     nanosPerByte = 1e9 / bytesPerSecond;
+  }
+
+  /** Limits each direction of each port, for all of its connections together. */
+  public void limitPortRate(double bytesPerSecond) {
+    portNanosPerByte = 1e9 / bytesPerSecond;
   }
 
   @Override
@@ -50,19 +57,21 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   private void acceptConnections(ServerSocket listener) {
+    AtomicLong inboundBusyUntil = new AtomicLong(System.nanoTime());
+    AtomicLong outboundBusyUntil = new AtomicLong(System.nanoTime());
     while (!listener.isClosed()) {
       try {
         Socket client = listener.accept();
         Socket server = new Socket(InetAddress.getLoopbackAddress(), listener.getLocalPort());
-        Thread.ofPlatform().daemon().start(() -> copyBytes(client, server));
-        Thread.ofPlatform().daemon().start(() -> copyBytes(server, client));
+        Thread.ofPlatform().daemon().start(() -> copyBytes(client, server, inboundBusyUntil));
+        Thread.ofPlatform().daemon().start(() -> copyBytes(server, client, outboundBusyUntil));
       } catch (IOException _) {
         // The listener is closed, or the worker has ended.
       }
     }
   }
 
-  private void copyBytes(Socket source, Socket target) {
+  private void copyBytes(Socket source, Socket target, AtomicLong busyUntilNanos) {
     byte[] buffer = new byte[BUFFER_BYTES];
     try (target;
         ExecutorService writer =
@@ -70,6 +79,11 @@ public final class LinkProxy implements AutoCloseable {
       target.setTcpNoDelay(true);
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         TimeUnit.NANOSECONDS.sleep((long) (length * nanosPerByte));
+        long nowNanos = System.nanoTime();
+        long transferNanos = (long) (length * portNanosPerByte);
+        long sentNanos =
+            busyUntilNanos.updateAndGet(until -> Math.max(until, nowNanos) + transferNanos);
+        if (transferNanos > 0) TimeUnit.NANOSECONDS.sleep(sentNanos - nowNanos);
         forwardedBytes.add(length);
         byte[] segment = Arrays.copyOf(buffer, length);
         long dueNanos = System.nanoTime() + delayNanos;

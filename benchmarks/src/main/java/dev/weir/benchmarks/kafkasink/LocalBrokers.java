@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * Brokers on this machine. Each system property {@code broker.NAME} sets their property {@code
- * NAME}. A round-trip delay, and a rate limit for each connection, apply to clients and to
- * replication. Zero means none.
+ * NAME}. A round-trip delay, and a rate limit for each broker, apply to clients and to replication.
+ * Zero means none.
  */
 final class LocalBrokers implements AutoCloseable {
   private static final String PROPERTY_PREFIX = "broker.";
@@ -39,7 +39,7 @@ final class LocalBrokers implements AutoCloseable {
       int firstPort = Ports.findFreePort();
       for (int index = 0; index < brokerCount; index++) proxy.forwardPort(firstPort + index);
       proxy.setDelay(roundTripDelay.dividedBy(2));
-      if (megabytesPerSecond > 0) proxy.limitRate(megabytesPerSecond * 1e6);
+      if (megabytesPerSecond > 0) proxy.limitPortRate(megabytesPerSecond * 1e6);
       builder.setFirstPort(firstPort).setAdvertisedHost(LinkProxy.HOST);
     }
     cluster = builder.start();
