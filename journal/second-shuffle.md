@@ -54,3 +54,21 @@ At a close, the median worker had copied its meters after 842 ms, and began its 
 The gain is at most that wait, less the time to encode the rows; it was not measured on separate machines.
 
 Output that is staged before the barrier is still stored early only when it exceeds its share of the heap. The rows of a close and all upsert rows arise at the barrier, so there is little else to send earlier.
+
+## Real processes
+
+```sh
+bin/benchmark headroom --workers 8 --slow-workers 3 --cores 6 --brokers 3 --broker-pause 0s --partitions 32 --meters 1500000 --rate 100000 --phase 8s --warmup 12s --backlog 90s --seed 11
+```
+
+The commits alternated on a shared machine, at load averages of 65 to 140 on 32 cores. All output was verified, and each run's only recovery was that of the silent worker.
+
+| Figure | `bc4aa3c5` | `dfc50b34`, with the credit and the early upload |
+| --- | --- | --- |
+| Drain, s | 9.6, 10.3, 6.2 | 6.0, 7.4, 7.4 |
+| Worst alignment after the resume, s | 0.44, 0.74, 0.46 | 0.51, 0.54, 0.46 |
+| Worst steady lag, s | 2.4, 2.2, 2.5 | 2.6, 2.6, 2.2 |
+| Worst lag at the close, s | 3.2, 3.8, 3.3 | 3.4, 3.8, 3.1 |
+| Thousand events per CPU-second | 34.4, 35.8, 34.4 | 34.4, 34.0, 34.6 |
+
+All ranges overlap, so at this size, with less than one core for each worker, neither a gain nor a cost is established. The second shuffle of its drain has only 0.05 records for each event.
