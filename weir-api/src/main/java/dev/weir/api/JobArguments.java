@@ -259,7 +259,8 @@ public final class JobArguments {
     return Long.valueOf(text);
   }
 
-  private static Boolean parseBoolean(String text) {
+  /** Parses {@code true} or {@code false}, for {@link #getSetting}. */
+  public static Boolean parseBoolean(String text) {
     if (!text.equals("true") && !text.equals("false"))
       throw new IllegalArgumentException("expected true or false");
     return Boolean.valueOf(text);

@@ -37,6 +37,13 @@ public interface KeyedFunction<K, T, R> {
   default void processSavedKey(KeyedContext<K, R> context) {}
 
   /**
+   * Emits the deletes of the key's upsert rows, for {@code weir state erase}. It follows all
+   * records and due timers of a checkpoint, also if the key has no state. The engine then removes
+   * the key's state and timers, and a read-only {@link #processCheckpoint} that is still scheduled.
+   */
+  default void processErasure(KeyedContext<K, R> context) {}
+
+  /**
    * Returns whether {@link #processCheckpoint} only reads state and emits rows for output streams.
    * The task then takes input between the callbacks instead of pausing for all of them; each still
    * sees its key as of the checkpoint. A callback that breaks this promise fails the job.

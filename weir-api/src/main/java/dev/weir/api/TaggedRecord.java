@@ -68,6 +68,11 @@ sealed interface TaggedRecord<A, B> {
       }
 
       @Override
+      public void processErasure(KeyedContext<K, R> context) {
+        function.processErasure(context);
+      }
+
+      @Override
       public Object getDelegate() {
         return function;
       }

@@ -18,6 +18,9 @@ public interface TwoInputFunction<K, A, B, R> {
   /** See {@link KeyedFunction#processSavedKey}. */
   default void processSavedKey(KeyedContext<K, R> context) {}
 
+  /** See {@link KeyedFunction#processErasure}. */
+  default void processErasure(KeyedContext<K, R> context) {}
+
   /** See {@link KeyedFunction#isCheckpointCallbackReadOnly}. */
   default boolean isCheckpointCallbackReadOnly() {
     return false;

@@ -4,6 +4,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.state.StateRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,15 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   default void migrateSelectedKey() {}
 
   <K> K decodeSelectedKey(Codec<K> codec);
+
+  /**
+   * Removes the selected key's timers, its time map entries, and its values and maps except those
+   * whose state name passes {@code isKept}. The previous snapshot must be uploaded. It blocks for
+   * remote reads.
+   */
+  default void eraseSelectedKey(Predicate<String> isKept) {
+    throw new UnsupportedOperationException(getClass() + " cannot erase a key");
+  }
 
   /** Returns whether the selected key has a value or a map entry. */
   boolean hasSelectedState();

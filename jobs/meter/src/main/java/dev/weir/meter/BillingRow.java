@@ -13,4 +13,12 @@ public record BillingRow(
     int readingCount) {
   public static final OutputTag<BillingRow> TAG = new OutputTag<>("billing");
   public static final RowFormat<BillingRow> FORMAT = RowFormat.forRecord(BillingRow.class);
+
+  /** Makes each result of {@link #createDelete} a delete, for {@code --erasable}. */
+  static final RowFormat<BillingRow> ERASABLE_FORMAT =
+      FORMAT.withDeletes(row -> row.readingCount() < 0);
+
+  static BillingRow createDelete(long meterId, BillingPeriod period) {
+    return new BillingRow(meterId, period.name(), 0, 0, 0, -1);
+  }
 }

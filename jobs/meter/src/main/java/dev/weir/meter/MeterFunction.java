@@ -108,6 +108,16 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     listBills(context.getKey()).forEach(row -> context.emitRecord(BillingRow.TAG, row));
   }
 
+  /** Deletes the bill of every period up to the latest, because the state forgets expired ones. */
+  @Override
+  public void processErasure(KeyedContext<Long, FeederEnergy> context) {
+    if (meterState.getValue() == null) return;
+    for (int index = getState().billing().periodIndex(); index >= 0; index--)
+      context.emitRecord(
+          BillingRow.TAG,
+          BillingRow.createDelete(context.getKey(), BillingPeriod.fromIndex(index)));
+  }
+
   /** Returns the current row of each period that has not expired, latest first. */
   List<BillingRow> listBills(long meterId) {
     List<BillingRow> rows = new ArrayList<>();

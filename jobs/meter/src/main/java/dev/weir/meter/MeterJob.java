@@ -65,9 +65,16 @@ public final class MeterJob implements Job {
             "feeders", registry -> new FeederFunction(registry, parameters.feederLimits()))
         .writeAppends("alarms", AlarmRow.FORMAT, "feeder_id");
 
+    // Off by default: deletes need a PostgreSQL privilege, and add a column to Parquet files
+    // (journal/erasure.md). Turn it on before the first erasure.
+    boolean isErasable = arguments.getSetting("erasable", "false", JobArguments::parseBoolean);
     meters
         .getSideOutput(BillingRow.TAG)
-        .writeUpserts("billing", BillingRow.FORMAT, "meter_id", "period");
+        .writeUpserts(
+            "billing",
+            isErasable ? BillingRow.ERASABLE_FORMAT : BillingRow.FORMAT,
+            "meter_id",
+            "period");
     meters.getSideOutput(UsageRow.TAG).writeAppends("usage", UsageRow.FORMAT, "meter_id");
     readings
         .getInvalidRecords()

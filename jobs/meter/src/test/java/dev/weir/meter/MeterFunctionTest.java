@@ -329,6 +329,22 @@ class MeterFunctionTest {
             new UsageRow(1, END + Intervals.WINDOW_MILLIS, 0, 1, 0, 1));
   }
 
+  @Test
+  void erasureDeletesTheBillsOfPeriodsThatTheStateHasForgotten() {
+    task.function.processErasure(task);
+    assertThat(task.selectRows(BillingRow.class)).isEmpty();
+
+    task.processReading(START, START);
+    task.runCheckpointCallback();
+    task.function.processErasure(task);
+
+    assertThat(task.selectRows(BillingRow.class))
+        .filteredOn(BillingRow.ERASABLE_FORMAT::isDelete)
+        .extracting(BillingRow::period)
+        .doesNotHaveDuplicates()
+        .contains("1999-12", "2026-06", "2027-01");
+  }
+
   /** Runs the function for meter 1, with state that passes through its codecs. */
   private static final class OneMeterTask
       implements StateRegistry, KeyedContext<Long, FeederEnergy> {
@@ -481,6 +497,11 @@ class MeterFunctionTest {
           codec.writeValue(value, output);
           encodedValues.put(name + time, output.toByteArray());
           maxValueLength = Math.max(maxValueLength, output.getLength());
+        }
+
+        @Override
+        public void removeValue(long time) {
+          encodedValues.remove(name + time);
         }
 
         @Override

@@ -37,7 +37,7 @@ class SecondSiteTest extends FaultTest {
     Path jar = Files.copy(findMeterJar(), cluster.getDirectory().resolve("meter.jar"));
     MeterJob job = fixture.startMeterJob("billing", OutputKind.DIRECTORY, "--jar=" + jar);
     Files.delete(jar);
-    backUpThroughLossOfAllNodes(job, store);
+    backUpThroughLossOfAllNodes(fixture, job.name, store);
     fixture.runClientCommand(
         "schedule", job.name, "--every=1h", "--keep=2", "--backup-to=" + store);
     FaultTestCluster.waitUntil(
@@ -85,11 +85,13 @@ class SecondSiteTest extends FaultTest {
   }
 
   /** The first leader has begun the backup, and no worker has answered it. */
-  private void backUpThroughLossOfAllNodes(MeterJob job, Path store) throws Exception {
+  static void backUpThroughLossOfAllNodes(FaultTestCluster fixture, String jobName, Path store)
+      throws Exception {
     fixture.killNodes(Role.WORKER);
     FutureTask<CommandResult> backup =
         new FutureTask<>(
-            () -> cluster.runClientCommand(List.of("backup", job.name, "--to=" + store)));
+            () ->
+                fixture.getCluster().runClientCommand(List.of("backup", jobName, "--to=" + store)));
     Thread.ofPlatform().daemon().start(backup);
     FaultTestCluster.waitUntil(() -> Files.exists(store.resolve("jobs")), Boolean::booleanValue);
     fixture.killNodes(Role.COORDINATOR);
@@ -98,7 +100,7 @@ class SecondSiteTest extends FaultTest {
   }
 
   /** Each partition starts with an aborted copy, so every offset differs. */
-  private static void copyTopic(KafkaLocation source, KafkaLocation target) throws IOException {
+  static void copyTopic(KafkaLocation source, KafkaLocation target) throws IOException {
     try (KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(
             target.createConfig(
@@ -129,7 +131,7 @@ class SecondSiteTest extends FaultTest {
     }
   }
 
-  private static NewTopic describeTopic(KafkaLocation topic) {
+  static NewTopic describeTopic(KafkaLocation topic) {
     return new NewTopic(topic.topic(), FaultTestCluster.PARTITION_COUNT, (short) 1);
   }
 

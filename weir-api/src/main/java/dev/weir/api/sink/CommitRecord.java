@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     null in a checkpoint that was saved without it
  * @param watermark the job watermark, up to which all timers have fired; null if it is infinite
  * @param advances the clock advances of idle partitions since the previous commit record, in order
+ * @param erasures the keys erased since the previous commit record, in order
  */
 public record CommitRecord(
     long checkpoint,
@@ -32,8 +33,9 @@ public record CommitRecord(
     long epoch,
     @Nullable Boolean isComplete,
     @Nullable Long watermark,
-    List<ClockAdvance> advances) {
-  /** Creates a record without advances. */
+    List<ClockAdvance> advances,
+    List<Erasure> erasures) {
+  /** Creates a record without advances and erasures. */
   public CommitRecord(
       long checkpoint,
       Map<String, Long> offsets,
@@ -54,6 +56,7 @@ public record CommitRecord(
         epoch,
         isComplete,
         watermark,
+        List.of(),
         List.of());
   }
 
@@ -96,7 +99,7 @@ public record CommitRecord(
    * Returns the record of a publication that also covers the checkpoints of {@code earlierRecords},
    * which are in order. Of the advances at one offset of a partition, only the last matters.
    */
-  public CommitRecord withEarlierAdvances(List<CommitRecord> earlierRecords) {
+  public CommitRecord withEarlierRecords(List<CommitRecord> earlierRecords) {
     Map<Map.Entry<String, Long>, ClockAdvance> advancesByPosition = new LinkedHashMap<>();
     Stream.concat(earlierRecords.stream(), Stream.of(this))
         .flatMap(record -> record.advances().stream())
@@ -113,6 +116,9 @@ public record CommitRecord(
         epoch,
         isComplete,
         watermark,
-        List.copyOf(advancesByPosition.values()));
+        List.copyOf(advancesByPosition.values()),
+        Stream.concat(earlierRecords.stream(), Stream.of(this))
+            .flatMap(record -> record.erasures().stream())
+            .toList());
   }
 }

@@ -21,6 +21,12 @@ record MigratedTimeMapState<S, V>(
   }
 
   @Override
+  public void removeValue(long time) {
+    current.removeValue(time);
+    saved.removeValue(time);
+  }
+
+  @Override
   public void prefetchValue(long time) {
     current.prefetchValue(time);
     saved.prefetchValue(time);

@@ -13,6 +13,9 @@ public interface TimeMapState<V> {
 
   void putValue(long time, V value);
 
+  /** Removes the entry of {@code time}, if there is one. It reads nothing. */
+  void removeValue(long time);
+
   /** Announces a read of {@code time}; see {@link dev.weir.api.KeyedFunction#prefetchState}. */
   void prefetchValue(long time);
 

@@ -15,6 +15,8 @@ import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ErasureRequest;
+import dev.weir.runtime.control.ErasureResult;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointSchedule;
@@ -156,6 +158,12 @@ public final class ApiClient implements AutoCloseable {
 
   public void deleteJob(String jobName) {
     leader.sendChange("DELETE", getJobPath(jobName) + createGenerationQuery(jobName), NO_BODY);
+  }
+
+  public ErasureResult eraseKey(String jobName, ErasureRequest request) {
+    return ApiJson.parseResponse(
+        leader.sendChange("POST", getJobPath(jobName) + "/erasures", encodeJson(request)),
+        ErasureResult.class);
   }
 
   public void rescaleJob(String jobName, int parallelism) {

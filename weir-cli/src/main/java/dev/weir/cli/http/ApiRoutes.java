@@ -27,6 +27,7 @@ import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
+import dev.weir.runtime.control.ErasureRequest;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestTag;
@@ -169,6 +170,13 @@ public final class ApiRoutes {
         routes,
         PREFIX + "/backups/{backup}/submission",
         runOnOwnThread(this::sendBackupSubmission));
+    routes.post(
+        job + "/erasures",
+        c ->
+            respondToJson(
+                c,
+                ErasureRequest.class,
+                request -> getControl().eraseKey(getJobName(c), request, readTag(c))));
     routes.post(job + "/stop", respondWith(this::stopJob));
     routes.post(
         job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c), readTag(c))));

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Erasure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -50,6 +51,7 @@ public final class CommitRecordJson {
       generator.writeEndArray();
       if (commit.watermark() != null) generator.writeNumberField("watermark", commit.watermark());
       if (!commit.advances().isEmpty()) writeAdvances(generator, commit.advances());
+      if (!commit.erasures().isEmpty()) writeErasures(generator, commit.erasures());
       if (!commit.startOffsets().isEmpty())
         writeOffsets(generator, "start_offsets", commit.startOffsets());
       if (commit.isComplete() != null) generator.writeBooleanField("complete", commit.isComplete());
@@ -104,6 +106,18 @@ public final class CommitRecordJson {
     generator.writeEndArray();
   }
 
+  private static void writeErasures(JsonGenerator generator, List<Erasure> erasures)
+      throws IOException {
+    generator.writeArrayFieldStart("erasures");
+    for (Erasure erasure : erasures) {
+      generator.writeStartObject();
+      generator.writeStringField("function", erasure.function());
+      generator.writeStringField("key", erasure.key());
+      generator.writeEndObject();
+    }
+    generator.writeEndArray();
+  }
+
   private static CommitRecord parseCommit(JsonParser parser) throws IOException {
     Long checkpoint = null;
     Map<String, Long> offsets = null;
@@ -115,6 +129,7 @@ public final class CommitRecordJson {
     Boolean isComplete = null;
     Long watermark = null;
     List<ClockAdvance> advances = List.of();
+    List<Erasure> erasures = List.of();
     Long formatVersion = null;
     expectNextToken(parser, JsonToken.START_OBJECT);
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -125,6 +140,7 @@ public final class CommitRecordJson {
         case "finished" -> finished = parseFinished(parser);
         case "watermark" -> watermark = parseLong(parser);
         case "advances" -> advances = parseAdvances(parser);
+        case "erasures" -> erasures = parseErasures(parser);
         case "complete" -> isComplete = parseBoolean(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
@@ -149,7 +165,29 @@ public final class CommitRecordJson {
         requireField(parser, "epoch", epoch),
         isComplete,
         watermark,
-        advances);
+        advances,
+        erasures);
+  }
+
+  private static List<Erasure> parseErasures(JsonParser parser) throws IOException {
+    List<Erasure> erasures = new ArrayList<>();
+    expectNextToken(parser, JsonToken.START_ARRAY);
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      expectCurrentToken(parser, JsonToken.START_OBJECT);
+      String function = null;
+      String key = null;
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        switch (name) {
+          case "function" -> function = parseString(parser);
+          case "key" -> key = parseString(parser);
+          default -> skipValue(parser);
+        }
+      }
+      erasures.add(
+          new Erasure(
+              requireField(parser, "function", function), requireField(parser, "key", key)));
+    }
+    return erasures;
   }
 
   private static List<ClockAdvance> parseAdvances(JsonParser parser) throws IOException {

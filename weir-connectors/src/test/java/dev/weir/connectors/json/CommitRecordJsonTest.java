@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Erasure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class CommitRecordJsonTest {
   void listsTheLastAdvanceAtEachOffsetOfCombinedCheckpoints() {
     CommitRecord commit =
         createAdvance(5, 300)
-            .withEarlierAdvances(List.of(createAdvance(2, 100), createAdvance(5, 200)));
+            .withEarlierRecords(List.of(createAdvance(2, 100), createAdvance(5, 200)));
     byte[] json = CommitRecordJson.encodeCommit(commit);
 
     assertThat(json)
@@ -62,7 +63,8 @@ class CommitRecordJsonTest {
         3,
         true,
         clock,
-        List.of(new ClockAdvance("0", offset, clock)));
+        List.of(new ClockAdvance("0", offset, clock)),
+        List.of(new Erasure("meters", "\"" + clock)));
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 
 /** The store and the name of a {@link BackupSet} that is being written. Its methods block. */
 public record BackupTarget(String location, String name) {
@@ -22,6 +23,13 @@ public record BackupTarget(String location, String name) {
         ? createStore()
         : ObjectStores.openExistingStore(
             location, BackupSet.getPrefix(name).replaceFirst("/$", ""));
+  }
+
+  /** Returns the checkpoints of the complete backups. */
+  public NavigableSet<Long> listCheckpoints() throws IOException {
+    try (ObjectStore store = openStore()) {
+      return new BackupSet(store, name).listBackups().navigableKeySet();
+    }
   }
 
   /**

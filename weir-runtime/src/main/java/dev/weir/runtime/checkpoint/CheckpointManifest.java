@@ -3,6 +3,7 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.state.HashRange;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     oldest first. The manifest of the first may list earlier ones. From version 7.
  * @param predecessors by sink, its previous saved checkpoint, if it has one. The store also has
  *     manifests that were never saved. Null unless the job combines checkpoints.
+ * @param erasure what the barrier has erased, or null. From version 7.
  */
 public record CheckpointManifest(
     String jobId,
@@ -40,7 +42,8 @@ public record CheckpointManifest(
     List<StagedPart> output,
     List<ReplacedSource> replacedSources,
     List<CheckpointRef> backlog,
-    @Nullable Map<String, CheckpointRef> predecessors) {
+    @Nullable Map<String, CheckpointRef> predecessors,
+    @Nullable Erasure erasure) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
       new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
@@ -68,6 +71,7 @@ public record CheckpointManifest(
         output,
         replacedSources,
         List.of(),
+        null,
         null);
   }
 
@@ -83,7 +87,23 @@ public record CheckpointManifest(
         output,
         replacedSources,
         log.listOverflow(),
-        shape.getOutput().combinesCheckpoints() ? log.getLastSavedBySink() : null);
+        shape.getOutput().combinesCheckpoints() ? log.getLastSavedBySink() : null,
+        erasure);
+  }
+
+  public CheckpointManifest withErasure(@Nullable Erasure newErasure) {
+    return new CheckpointManifest(
+        jobId,
+        checkpoint,
+        checkpointId,
+        shape,
+        sources,
+        operators,
+        output,
+        replacedSources,
+        backlog,
+        predecessors,
+        newErasure);
   }
 
   public CheckpointManifest(
@@ -224,6 +244,7 @@ public record CheckpointManifest(
         epoch,
         predatesScans ? null : !(hasPendingKeys() && isScanned(sinkName)),
         predatesScans || isInfinite ? null : watermark,
-        advances);
+        advances,
+        erasure == null ? List.of() : List.of(erasure));
   }
 }

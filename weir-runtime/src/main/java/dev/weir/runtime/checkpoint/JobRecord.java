@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.api.sink.Erasure;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
@@ -183,10 +184,15 @@ public record JobRecord(
   public JobRecord withSpec(
       JobSpec.Action action, JobSpec.@Nullable Target target, @Nullable String requestId) {
     JobSpec next =
-        new JobSpec(spec.generation() + 1, action, List.of(), target, null)
+        new JobSpec(spec.generation() + 1, action, List.of(), target, null, null)
             .withRequestId(requestId);
     return withOutcome(JobSpec.Outcome.createFailure(RequestException.Reason.REFUSED, ""))
         .copyRecord(copy -> copy.spec = next);
+  }
+
+  /** Completes the description of a new spec with the action {@code ERASE}. */
+  public JobRecord withErasure(Erasure erasure) {
+    return copyRecord(copy -> copy.spec = spec.withErasure(erasure));
   }
 
   /** Lets a request share the outcome of the pending spec. */

@@ -1,5 +1,6 @@
 package dev.weir.runtime.checkpoint;
 
+import dev.weir.api.sink.Erasure;
 import dev.weir.runtime.control.RequestException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the number of commands that the job has had
  * @param requestIds the id of the command's request, and those of equal requests that have joined
  * @param target null unless a submission or an upgrade is pending
+ * @param erasure null unless one is pending
  * @param outcome null while the spec is pending; written together with the command's effect
  */
 public record JobSpec(
@@ -18,9 +20,10 @@ public record JobSpec(
     Action action,
     List<String> requestIds,
     @Nullable Target target,
+    @Nullable Erasure erasure,
     @Nullable Outcome outcome) {
   public static final JobSpec INITIAL =
-      new JobSpec(0, Action.SUBMIT, List.of(), null, Outcome.APPLIED);
+      new JobSpec(0, Action.SUBMIT, List.of(), null, null, Outcome.APPLIED);
 
   /** The kinds of commands. */
   public enum Action {
@@ -30,7 +33,8 @@ public record JobSpec(
     RESCALE,
     STOP,
     CANCEL,
-    DELETE
+    DELETE,
+    ERASE
   }
 
   /**
@@ -48,7 +52,8 @@ public record JobSpec(
   /**
    * The end of a command.
    *
-   * @param savepoint the savepoint of a stop that was applied, otherwise 0
+   * @param savepoint the savepoint of a stop or the checkpoint of an erasure that was applied,
+   *     otherwise 0
    * @param failureReason null if the command was applied
    */
   public record Outcome(
@@ -85,10 +90,19 @@ public record JobSpec(
     return requestId == null
         ? this
         : new JobSpec(
-            generation, action, RequestLog.appendEntry(requestIds, requestId), target, outcome);
+            generation,
+            action,
+            RequestLog.appendEntry(requestIds, requestId),
+            target,
+            erasure,
+            outcome);
+  }
+
+  JobSpec withErasure(Erasure newErasure) {
+    return new JobSpec(generation, action, requestIds, target, newErasure, outcome);
   }
 
   JobSpec withOutcome(Outcome newOutcome) {
-    return new JobSpec(generation, action, requestIds, null, newOutcome);
+    return new JobSpec(generation, action, requestIds, null, null, newOutcome);
   }
 }

@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operations of a coordinator. Thread-safe. A future fails with {@link RequestException}.
  *
- * <p>A submission, upgrade, rescale, stop, cancel or deletion is a <em>command</em>: it replaces
- * the job's spec, and raises its generation. A repetition with the same {@link RequestTag#id} has
- * the outcome of the first attempt, and a command with an outdated generation is refused.
+ * <p>A submission, upgrade, rescale, stop, cancel, deletion or erasure is a <em>command</em>: it
+ * replaces the job's spec, and raises its generation. A repetition with the same {@link
+ * RequestTag#id} has the outcome of the first attempt, and a command with an outdated generation is
+ * refused.
  */
 public interface ClusterControl {
   /** Returns the cluster's status on the leader; on a standby, only the coordinators. */
@@ -72,6 +73,9 @@ public interface ClusterControl {
 
   /** Deletes a job that has ended, and those of its objects that no other job references. */
   CompletableFuture<Void> deleteJob(String jobName, RequestTag tag);
+
+  /** Completes when a checkpoint is saved whose barrier has erased the key. */
+  CompletableFuture<ErasureResult> eraseKey(String jobName, ErasureRequest request, RequestTag tag);
 
   /** Takes a checkpoint and restarts from it with another parallelism. */
   CompletableFuture<Void> rescaleJob(String jobName, int parallelism, RequestTag tag);

@@ -1,12 +1,16 @@
 package dev.weir.runtime.coordinator;
 
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.ErasureRequest;
+import dev.weir.runtime.control.ErasureResult;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.job.JobCommands;
 import dev.weir.runtime.coordinator.job.JobController;
+import dev.weir.runtime.coordinator.job.JobErasures;
 import dev.weir.runtime.coordinator.job.JobSavepoints;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -106,6 +110,14 @@ final class CommandRouter {
           startPoints.checkNotCopied(jobs.getJob(name).getContext().getRecord().id(), _ -> true);
           return commands.deleteJob();
         });
+  }
+
+  CompletableFuture<ErasureResult> eraseKey(String name, ErasureRequest request, RequestTag tag) {
+    List<BackupRequest> backups = request.listBackups(name);
+    return runCommand(name, tag, commands -> commands.eraseKey(request.createErasure()))
+        .thenCompose(
+            checkpoint ->
+                JobErasures.describeErasure(jobs.getJob(name).getContext(), checkpoint, backups));
   }
 
   /** Runs {@code command} on a job that exists. */

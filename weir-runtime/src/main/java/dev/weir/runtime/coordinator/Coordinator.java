@@ -9,6 +9,8 @@ import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ErasureRequest;
+import dev.weir.runtime.control.ErasureResult;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
@@ -263,6 +265,12 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   public CompletableFuture<Void> rescaleJob(String jobName, int parallelism, RequestTag tag) {
     return runCommand(
         commands -> commands.runCommand(jobName, tag, job -> job.rescaleJob(parallelism)));
+  }
+
+  @Override
+  public CompletableFuture<ErasureResult> eraseKey(
+      String jobName, ErasureRequest request, RequestTag tag) {
+    return runOnLeader(current -> current.getCommands().eraseKey(jobName, request, tag));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.weir.runtime.protocol;
 
 import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.client.internal.ReadRoutes;
@@ -242,6 +243,7 @@ public sealed interface Command {
    *
    * @param watermarkLimits those of the checkpoint after this one
    * @param idleClocksBySource to which idle partitions may be raised, from the saved checkpoint
+   * @param erasure what the barrier erases, or null
    */
   record Trigger(
       AttemptId attempt,
@@ -250,7 +252,8 @@ public sealed interface Command {
       boolean isLast,
       boolean isScanComplete,
       List<Long> watermarkLimits,
-      Map<String, Long> idleClocksBySource)
+      Map<String, Long> idleClocksBySource,
+      @Nullable Erasure erasure)
       implements AttemptCommand {}
 
   /**

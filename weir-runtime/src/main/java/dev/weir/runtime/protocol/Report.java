@@ -188,6 +188,9 @@ public sealed interface Report {
   /** A source has a new partition, or a saved one that needs a preparation. */
   record InputGrew(AttemptId attempt) implements AttemptReport {}
 
+  /** The checkpoint in flight continues without the erasure of its trigger. */
+  record ErasureRefused(AttemptId attempt, String message) implements AttemptReport {}
+
   /** A step of one try to publish a checkpoint. */
   sealed interface PublicationReport extends AttemptReport {
     String sink();

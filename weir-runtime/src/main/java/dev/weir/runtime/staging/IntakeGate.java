@@ -1,9 +1,11 @@
 package dev.weir.runtime.staging;
 
+import dev.weir.runtime.task.KeyErasure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells tasks which checkpoint is triggered, and bounds the output that a worker stages for one
@@ -24,6 +26,7 @@ public final class IntakeGate {
   private volatile long triggeredCheckpoint;
   private volatile long lastCheckpoint = Long.MAX_VALUE;
   private volatile boolean isScanComplete;
+  private volatile @Nullable KeyErasure erasure;
 
   public IntakeGate(long stagedLimitBytes, Runnable requestListener) {
     this.stagedLimitBytes = stagedLimitBytes;
@@ -41,6 +44,15 @@ public final class IntakeGate {
 
   public List<Long> getWatermarkLimits() {
     return watermarkLimits;
+  }
+
+  /** Sets the erasure of the next trigger's checkpoint. */
+  public void setErasure(@Nullable KeyErasure newErasure) {
+    erasure = newErasure;
+  }
+
+  public @Nullable KeyErasure getErasure() {
+    return erasure;
   }
 
   public void recordTrigger(long checkpoint, long nowNanos) {

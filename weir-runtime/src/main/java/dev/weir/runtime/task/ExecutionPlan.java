@@ -7,6 +7,7 @@ import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.Column;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import java.util.ArrayList;
@@ -180,6 +181,25 @@ public final class ExecutionPlan {
         .filter(node -> node instanceof KeyedNode<?, ?, ?>)
         .map(Node::name)
         .toList();
+  }
+
+  /**
+   * Returns the output streams that the records of the keyed function {@code functionName} can
+   * reach.
+   */
+  List<OutputSchema<?>> listDownstreamOutputs(String functionName) {
+    List<OutputSchema<?>> streams = new ArrayList<>();
+    for (int index = 0; index < graph.nodes().size(); index++) {
+      if (graph.nodes().get(index) instanceof OutputNode<?> output
+          && inputStagesByNode.get(index).stream()
+              .map(this::getStageName)
+              .anyMatch(
+                  name ->
+                      name.equals(functionName)
+                          || listUpstreamFunctions(name).contains(functionName)))
+        streams.add(output.schema());
+    }
+    return streams;
   }
 
   private List<Node> listUpstreamStageNodes(String functionName) {

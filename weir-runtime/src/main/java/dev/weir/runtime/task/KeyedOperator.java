@@ -10,6 +10,7 @@ import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.SessionWindowOperator;
 import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.table.TableRuntime;
+import dev.weir.api.internal.table.TableSchema;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
@@ -18,6 +19,7 @@ import dev.weir.state.PendingSnapshot;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
   private @Nullable SavedKeyScan savedKeys;
+
+  /** The key that the latest barrier has erased, whose due callback must not run. */
+  private byte @Nullable [] erasedKey;
 
   /** The running callback's key once it is decoded, if it is immutable. */
   private @Nullable K callbackKey;
@@ -206,8 +211,27 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
    * Read-only ones are left to {@link #continueSnapshot}.
    */
   boolean runCheckpointCallbacks() {
+    erasedKey = null;
     barrierWatermark = jobWatermark;
     return hasReadOnlyCallback || runMarkedCallbacks(MAX_CALLS_PER_STEP);
+  }
+
+  /**
+   * Follows {@link #runCheckpointCallbacks}. A reference table's row stays, as it does in its
+   * input.
+   */
+  void eraseKey(byte[] key) {
+    store.selectKey(key, 0, key.length);
+    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, jobWatermark);
+    store.migrateSelectedKey();
+    isInCheckpointCallback = true;
+    function.processErasure(this);
+    latch.checkNoFailure();
+    meter.countCall();
+    isInCheckpointCallback = false;
+    callbackKey = null;
+    store.eraseSelectedKey(name -> name.startsWith(TableSchema.STATE_PREFIX));
+    erasedKey = key;
   }
 
   void setSavedKeyScan(SavedKeyScan scan) {
@@ -271,6 +295,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   }
 
   private void runCallback() {
+    if (erasedKey != null && Arrays.equals(erasedKey, encodeKey())) return;
     int partition = position.partition;
     long offset = position.offset;
     long watermark = position.watermark;
@@ -350,7 +375,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     try {
       if (isInCheckpointCallback)
         throw new IllegalStateException(
-            "processCheckpoint must not call requestCheckpointCallback");
+            "processCheckpoint and processErasure must not call requestCheckpointCallback");
       return store.markSelectedKey();
     } catch (Throwable thrown) {
       latch.recordFailure(thrown);

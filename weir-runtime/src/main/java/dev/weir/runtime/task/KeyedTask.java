@@ -230,6 +230,11 @@ public final class KeyedTask<K, T, R> extends Task {
       phase = Phase.FIRING_TIMERS; // No later checkpoint may follow.
       return true;
     }
+    KeyErasure erasure = environment.gate().getErasure();
+    if (erasure != null
+        && erasure.belongsTo(
+            stage, KeyGroups.getRange(task, environment.layout().placement().getParallelism())))
+      operator.eraseKey(erasure.key());
     long watermark = operator.getJobWatermark();
     if (orderedInput != null) orderedInput.passBarrier(barrier);
     operator.limiter.beginCheckpoint(watermark, environment.gate().getWatermarkLimits());

@@ -103,6 +103,11 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     }
 
     @Override
+    public void removeValue(long time) {
+      latch.runCall(() -> state.removeValue(time));
+    }
+
+    @Override
     public void prefetchValue(long time) {
       latch.runCall(() -> state.prefetchValue(time));
     }

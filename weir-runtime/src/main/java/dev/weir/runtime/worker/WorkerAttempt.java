@@ -1,7 +1,9 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.sink.Erasure;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -37,6 +39,7 @@ import dev.weir.runtime.spill.SpillStore;
 import dev.weir.runtime.staging.IntakeGate;
 import dev.weir.runtime.staging.StagedRowConverter;
 import dev.weir.runtime.task.ExecutionPlan;
+import dev.weir.runtime.task.KeyErasure;
 import dev.weir.runtime.task.Task;
 import dev.weir.runtime.task.TaskEnvironment;
 import dev.weir.runtime.task.TaskListener;
@@ -384,9 +387,21 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     if (trigger.isLast()) gate.recordLastCheckpoint(trigger.checkpoint());
     if (trigger.isScanComplete()) gate.recordScanComplete();
     gate.setWatermarkLimits(trigger.watermarkLimits());
+    gate.setErasure(resolveErasure(trigger.erasure()));
     tasks.getSourceTasks().forEach(task -> task.setIdleClock(trigger.idleClocksBySource()));
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
+  }
+
+  /** A refusal precedes this worker's acknowledgement on its connection. */
+  private @Nullable KeyErasure resolveErasure(@Nullable Erasure erasure) {
+    if (erasure == null) return null;
+    try {
+      return KeyErasure.resolveErasure(erasure, getParts().environment().plan());
+    } catch (ConfigurationException refusal) {
+      sendReport(new Report.ErasureRefused(getId(), String.valueOf(refusal.getMessage())));
+      return null;
+    }
   }
 
   /** Checks each source on its own, so that an unreachable one delays no other. */

@@ -65,6 +65,12 @@ final class SnapshotTimeMap<V> implements TimeMapState<V> {
   }
 
   @Override
+  public void removeValue(long time) {
+    pendingTimes.remove(time);
+    valuesByTime.put(time, null);
+  }
+
+  @Override
   public void prefetchValue(long time) {
     if (hasExpired(time) || valuesByTime.containsKey(time)) return;
     pendingTimes.add(time);

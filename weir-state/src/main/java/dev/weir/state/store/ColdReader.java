@@ -96,6 +96,10 @@ final class ColdReader {
     return new MergeCursor(writer.getReader(), getRuns(treeId), startKey, bufferBytes);
   }
 
+  MergeCursor scanRun(Run run) {
+    return new MergeCursor(writer.getReader(), List.of(run));
+  }
+
   /** Runs {@code read}, which must get the current runs itself. */
   <T> T readWithRetry(ReadAhead.Read<T> read) {
     while (true) {

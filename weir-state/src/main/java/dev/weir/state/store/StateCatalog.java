@@ -88,6 +88,10 @@ final class StateCatalog {
   /** Advances the retention of all time maps, and returns all states. */
   List<StateDescriptor> applyWatermark(long watermark) {
     states.replaceAll((_, state) -> state.applyWatermark(watermark));
+    return listStates();
+  }
+
+  List<StateDescriptor> listStates() {
     return List.copyOf(states.values());
   }
 

@@ -25,6 +25,8 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   /** After this many writes by one bulk timer, its other keys are expected to write too. */
   private static final int MIN_BULK_WRITE_COUNT = 256;
 
+  private static final byte[] NO_BYTES = {};
+
   private final KeySelection selection;
   private final Timers timers;
   private final ColdReader coldReader;
@@ -83,6 +85,26 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     if (remainingCount == 0) bulkWriteCount = 0;
     else if (++bulkWriteCount == MIN_BULK_WRITE_COUNT) reserveRows(remainingCount);
     selection.limitChanges();
+  }
+
+  @Override
+  public void removeValue(long time) {
+    selection.checkWritable();
+    if (hasExpired(time)) return;
+    writes.applyWrites(activeTable);
+    entryKey.setTimeKey(time, selection.getKey());
+    writeEntry(activeTable.findRow(entryKey), entryKey, NO_BYTES, 0, Rows.TOMBSTONE);
+    selection.limitChanges();
+  }
+
+  /** Removes all entries of the selected key. The previous snapshot must be uploaded. */
+  void removeAllValues() {
+    writes.applyWrites(activeTable);
+    new TimeSearch(selection.getKey())
+        .searchRows(activeTable)
+        .searchRuns(coldReader, treeId)
+        .getTimes()
+        .forEach(this::removeValue);
   }
 
   /** Avoids the growth of the index, up to a size that is a small part of the memory budget. */

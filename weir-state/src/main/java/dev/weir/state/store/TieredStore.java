@@ -1,6 +1,7 @@
 package dev.weir.state.store;
 
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -319,6 +321,20 @@ public final class TieredStore implements KeyedStore {
   @Override
   public boolean hasSelectedState() {
     return selection.hasValue();
+  }
+
+  @Override
+  public void eraseSelectedKey(Predicate<String> isKept) {
+    for (StateDescriptor state : catalog.listStates()) {
+      if (isKept.test(state.name())) continue;
+      if (state.kind() == Kind.VALUE) selection.removeSlot(state.getId());
+      // Clearing a map decodes no entry.
+      if (state.kind() == Kind.MAP)
+        new StoredMapState<>(scanContext, files, state.getId(), Codecs.LONG, Codecs.LONG)
+            .clearEntries();
+    }
+    timeMaps.forEach(StoredTimeMapState::removeAllValues);
+    timers.deleteAllTimers(selection.getKey(), coldReader);
   }
 
   @Override

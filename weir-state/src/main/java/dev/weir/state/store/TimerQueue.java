@@ -98,7 +98,7 @@ final class TimerQueue {
   }
 
   /** Must precede any read of the tree that a pending registration could change. */
-  private void applyRegistrations() {
+  void applyRegistrations() {
     registrations.applyWrites(table);
     minPendingTimestamp = Long.MAX_VALUE;
   }

@@ -6,6 +6,8 @@ import dev.weir.state.memory.Rows;
 import dev.weir.state.memory.TimerHeap;
 import dev.weir.state.table.BlockCursor;
 import dev.weir.state.table.EntryKey;
+import dev.weir.state.table.Run;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +81,16 @@ final class Timers {
       timer.deleteTimer(key);
       bulkTimers.removeIfEmpty(timer);
     }
+  }
+
+  /** Deletes all timers of {@code key}. It scans those that are not in a bulk timer. */
+  void deleteAllTimers(EntryKey key, ColdReader coldReader) {
+    queue.applyRegistrations();
+    TimeSearch search = new TimeSearch(key).searchRows(tree.getTable());
+    if (!tree.hasAllTimers()) search.searchRuns(coldReader, Run.TIMER_TREE);
+    NavigableSet<Long> timestamps = search.getTimes();
+    bulkTimers.getDueTimers(Long.MAX_VALUE).forEach(timer -> timestamps.add(timer.getTimestamp()));
+    timestamps.forEach(timestamp -> deleteTimer(timestamp, key));
   }
 
   /** Removes the earliest timer up to {@code watermark}, and copies its key to {@code target}. */

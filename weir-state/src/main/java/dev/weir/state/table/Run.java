@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,10 @@ public final class Run {
    */
   public boolean isDense() {
     return denseTimes.length > 0;
+  }
+
+  public LongStream streamDenseTimes() {
+    return Arrays.stream(denseTimes);
   }
 
   public boolean hasDenseTime(long time) {

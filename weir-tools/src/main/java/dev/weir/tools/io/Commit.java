@@ -26,14 +26,15 @@ public record Commit(
     String jobId,
     @Nullable Boolean isComplete,
     @Nullable Long watermark,
-    List<Advance> advances) {
+    List<Advance> advances,
+    boolean hasErasures) {
   /** An idle partition's clock was raised before its record at {@code offset}. */
   public record Advance(int partition, long offset, long clock) {}
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
   public Commit(long checkpoint, List<Long> offsets, Set<Integer> finished) {
-    this(checkpoint, offsets, finished, Map.of(), "", null, null, List.of());
+    this(checkpoint, offsets, finished, Map.of(), "", null, null, List.of(), false);
   }
 
   public static Commit parseJson(byte[] json) {
@@ -66,7 +67,8 @@ public record Commit(
           root.path("job_id").asText(),
           complete == null ? null : complete.booleanValue(),
           root.has("watermark") ? readInteger(root.path("watermark")) : null,
-          advances);
+          advances,
+          root.has("erasures"));
     } catch (IOException | IllegalArgumentException _) {
       throw new VerificationException(
           "malformed commit record " + new String(json, StandardCharsets.UTF_8));

@@ -100,6 +100,12 @@ public final class Verifier {
     if (commits.isEmpty())
       throw new VerificationException(
           "the output has no commit record: --output is wrong, or the job has published nothing");
+    for (Commit commit : commits) {
+      if (commit.hasErasures())
+        throw new ConfigurationException(
+            "Cannot verify this output: checkpoint %d has erased a key, so its rows do not follow from the input alone"
+                .formatted(commit.checkpoint()));
+    }
     if (origin != null) commits.addFirst(origin);
     for (int index = 0; index < commits.size(); index++) {
       commitIndexes.put(commits.get(index).checkpoint(), index);

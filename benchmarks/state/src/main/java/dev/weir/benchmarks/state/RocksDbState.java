@@ -118,6 +118,11 @@ final class RocksDbState<V> {
       }
 
       @Override
+      public void removeValue(long time) {
+        deleteEntry(selectEntry(time).key.toByteArray());
+      }
+
+      @Override
       public void prefetchValue(long time) {}
     };
   }

@@ -161,6 +161,11 @@ public final class TableFunction<K, T, R>
   }
 
   @Override
+  public void processErasure(KeyedContext<K, R> context) {
+    function.processErasure(context);
+  }
+
+  @Override
   public Object getDelegate() {
     return function;
   }

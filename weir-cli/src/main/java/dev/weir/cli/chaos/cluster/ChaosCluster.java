@@ -168,11 +168,16 @@ public final class ChaosCluster implements AutoCloseable {
 
   /** Runs a weir command that takes the flags which select a cluster. */
   public CommandResult runClientCommand(List<String> arguments) throws IOException {
+    return runCommand(addClientFlags(arguments));
+  }
+
+  /** Returns {@code arguments} with the flags that select this cluster. */
+  public List<String> addClientFlags(List<String> arguments) throws IOException {
     List<String> allArguments = new ArrayList<>(arguments);
     allArguments.add("--coordinator=" + String.join(",", coordinatorUrls));
     allArguments.add("--credentials=" + credentials.getDirectory());
     allArguments.add("--leader-timeout=" + LEADER_TIMEOUT.toSeconds() + "s");
-    return runCommand(allArguments);
+    return allArguments;
   }
 
   /** Counts by boundary in the logs, which unlike the metrics survive the end of a process. */

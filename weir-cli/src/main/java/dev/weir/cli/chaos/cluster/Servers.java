@@ -120,7 +120,7 @@ public final class Servers implements AutoCloseable {
     return replaceHost(zookeeper.getConnectString());
   }
 
-  Map<String, String> getClientEnvironment() {
+  public Map<String, String> getClientEnvironment() {
     Map<String, String> environment = new HashMap<>(minio.getClientEnvironment());
     String endpoint = replaceHost(minio.getEndpoint().toString());
     // All three are set, so that none of the user's values selects another server.

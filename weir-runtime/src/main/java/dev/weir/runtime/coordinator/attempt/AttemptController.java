@@ -236,6 +236,8 @@ public final class AttemptController {
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
       case Report.InputChecked checked -> inputCheck.recordPass(checked);
+      case Report.ErasureRefused refused ->
+          Objects.requireNonNull(pending).getErasure().recordRefusal(refused.message());
       case Report.InputGrew _ -> listener.handleNewPartition();
       case Report.PublicationReport step -> getPublications().handleReport(workerIndex, step);
     }
@@ -343,6 +345,8 @@ public final class AttemptController {
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
     inputCheck.requestPeriodicCheck();
     endTableLoadIfDue();
+    if (pending == null && record.spec().erasure() != null)
+      schedule.requestCheckpoint(nextCheckpoint);
     long nowNanos = job.leader().getNanos();
     if (!isRunning() || !schedule.isDue(nextCheckpoint, nowNanos, savedManifest.hasPendingKeys()))
       return;
@@ -377,7 +381,8 @@ public final class AttemptController {
   private void triggerCheckpoint(JobRecord record, CheckpointManifest saved) {
     triggerDelay.recordTrigger(job.leader().getNanos());
     pending =
-        new PendingCheckpoint(nextCheckpoint, workers.size(), job.leader().platform().scheduler());
+        new PendingCheckpoint(
+            nextCheckpoint, workers.size(), record.spec(), job.leader().platform().scheduler());
     pendingTickCount = 0;
     trace.recordTrigger(nextCheckpoint);
     boolean isLast = listener.isLastCheckpoint(nextCheckpoint);
@@ -389,7 +394,8 @@ public final class AttemptController {
             isLast,
             !saved.hasPendingKeys(),
             HeldRecords.listWatermarkLimits(saved.operators()),
-            saved.computeIdleClocks()));
+            saved.computeIdleClocks(),
+            record.spec().erasure()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }
@@ -399,6 +405,7 @@ public final class AttemptController {
     CheckpointManifest manifest =
         checkpoint
             .buildManifest(Objects.requireNonNull(savedManifest), placement.getParallelism())
+            .withErasure(checkpoint.getErasure().getErasure())
             .withBacklog(job.getRecord().checkpoints());
     getPublications().beginEarly(manifest);
     isSaveCheckRunning = true;
@@ -429,7 +436,11 @@ public final class AttemptController {
         .updateRecord(
             record ->
                 listener.completeSave(
-                    record.withCheckpoints(record.checkpoints().withSaved(ref, manifest)),
+                    checkpoint
+                        .getErasure()
+                        .completeSave(
+                            record.withCheckpoints(record.checkpoints().withSaved(ref, manifest)),
+                            manifest.checkpoint()),
                     manifest,
                     checkpoint.findHaltMessage()),
             () -> {

@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -36,16 +37,22 @@ final class PendingCheckpoint {
   private final long triggerNanos;
   private final long triggerEpochMillis;
   private final int workerCount;
+  private final TriggeredErasure erasure;
   private final SortedMap<Integer, Report.Acknowledged> acknowledgements = new TreeMap<>();
   private final Map<String, Long> advanceNanosBySource = new TreeMap<>();
   private long acknowledgedNanos;
 
-  PendingCheckpoint(long checkpoint, int workerCount, Scheduler scheduler) {
+  PendingCheckpoint(long checkpoint, int workerCount, JobSpec spec, Scheduler scheduler) {
+    erasure = new TriggeredErasure(spec);
     this.checkpoint = checkpoint;
     this.workerCount = workerCount;
     checkpointId = scheduler.createUniqueId();
     triggerNanos = scheduler.getNanos();
     triggerEpochMillis = scheduler.getEpochMillis();
+  }
+
+  TriggeredErasure getErasure() {
+    return erasure;
   }
 
   long getAcknowledgedNanos() {

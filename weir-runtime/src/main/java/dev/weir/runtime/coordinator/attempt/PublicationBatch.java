@@ -55,7 +55,7 @@ final class PublicationBatch {
         || !nextCommit.offsets().keySet().equals(commit.offsets().keySet())
         || parts.size() + nextParts.size() > MAX_PART_COUNT
         || stagedRowCount + countRows(nextParts) > maxRowCount) return false;
-    commit = nextCommit.withEarlierAdvances(List.of(commit));
+    commit = nextCommit.withEarlierRecords(List.of(commit));
     hasRepeatedKeys = true;
     addRows(next, nextParts);
     return true;

@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.job;
 import static dev.weir.runtime.control.RequestException.createRefusal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.api.sink.Erasure;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Configuration;
 import dev.weir.runtime.checkpoint.JobSpec;
@@ -158,10 +159,26 @@ public final class JobCommands {
         : CompletableFuture.completedFuture(0L);
   }
 
+  /** The future gives the saved checkpoint whose barrier has erased the key. */
+  public CompletableFuture<Long> eraseKey(Erasure erasure) {
+    return runCommand(
+        record -> {
+          if (erasure.equals(record.spec().erasure())) return record.withJoinedRequest(tag.id());
+          if (!controller.isActive() || !record.goal().state().isActive())
+            throw createRefusal(JobErasures.NOT_RUNNING_MESSAGE);
+          checkNothingPending(record.spec());
+          JobRecord next = replaceSpec(record, Action.ERASE, null).withErasure(erasure);
+          RecordLimit.checkRequest(next);
+          return next;
+        });
+  }
+
   public CompletableFuture<Long> stopJob() {
     return runCommand(
         record -> {
           if (record.spec().isPending(Action.STOP)) return record.withJoinedRequest(tag.id());
+          // A checkpoint in flight may have the erasure, which the stop could then not withdraw.
+          if (record.spec().isPending(Action.ERASE)) checkNothingPending(record.spec());
           if (!controller.isActive()) JobSavepoints.checkEndedJob(record);
           RecordLimit.checkRequest(record);
           return replaceSpec(record, Action.STOP, null);
@@ -272,8 +289,13 @@ public final class JobCommands {
   private static void checkNothingPending(JobSpec spec) {
     if (spec.isPending())
       throw createRefusal(
-          "The job is being %s; repeat the request when that has ended"
-              .formatted(spec.action() == Action.STOP ? "stopped" : "upgraded"));
+          "The job is %s; repeat the request when that has ended"
+              .formatted(
+                  switch (spec.action()) {
+                    case STOP -> "being stopped";
+                    case ERASE -> "erasing a key";
+                    default -> "being upgraded";
+                  }));
   }
 
   private static boolean isApplied(JobRecord record, Configuration configuration) {

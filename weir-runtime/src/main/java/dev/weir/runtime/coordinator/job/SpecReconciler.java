@@ -77,6 +77,10 @@ final class SpecReconciler {
       currentRun = spec.isPending() ? new Run(spec) : null;
       if (previous != null) finishRun(previous, spec);
     }
+    if (spec.isPending(JobSpec.Action.ERASE) && !job.getRecord().goal().state().isActive()) {
+      var _ = recordFailure(spec, createRefusal(JobErasures.NOT_RUNNING_MESSAGE));
+      return;
+    }
     Run run = currentRun;
     // An attempt that has just ended may still add a checkpoint to the record.
     if (run == null || run.isStarted || (!controller.isActive() && job.store().hasPendingChanges()))
@@ -91,7 +95,10 @@ final class SpecReconciler {
 
   private void finishRun(Run run, JobSpec spec) {
     if (spec.generation() != run.spec.generation()) {
-      RequestException withdrawal = createWithdrawal(spec);
+      RequestException withdrawal =
+          run.spec.action() == JobSpec.Action.ERASE
+              ? createRefusal(JobErasures.CANCELLED_MESSAGE)
+              : createWithdrawal(spec);
       run.abortSteps(withdrawal);
       run.result.completeExceptionally(withdrawal);
       return;
@@ -110,7 +117,7 @@ final class SpecReconciler {
           case CANCEL -> "Cancelled by an operator";
           case STOP -> "Stopped by an operator";
           case DELETE -> "Deleted by an operator";
-          case SUBMIT, UPGRADE, RESCALE -> "Other commands have changed the job";
+          case SUBMIT, UPGRADE, RESCALE, ERASE -> "Other commands have changed the job";
         };
     return createRefusal(
         cause + ", so this request is withdrawn. Run the command again to apply it.");
@@ -147,6 +154,11 @@ final class SpecReconciler {
               : stopJob(run.spec);
       // JobPurger writes the outcome.
       case DELETE -> run.result;
+      // The save of a checkpoint writes the outcome.
+      case ERASE -> {
+        controller.reconcileJob();
+        yield run.result;
+      }
       case RESCALE, CANCEL ->
           throw new IllegalStateException(
               "action=%s is never pending".formatted(run.spec.action()));

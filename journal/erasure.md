@@ -1,0 +1,25 @@
+# Erasing one key
+
+**Problem.** An operator could only overwrite a meter's 3,360 windows with zeros, and its bills stayed in the sinks.
+
+**Rule.** An erasure is a pending `JobSpec`. Each trigger carries it, the owning task applies it before it freezes its state, and the write that saves the checkpoint also writes the outcome.
+A fault before that write loses the checkpoint with the erasure, and the next attempt repeats both.
+
+| Option | Why not |
+| --- | --- |
+| A restore point with pending keys | Restarts the job for each key |
+| Apply it after a saved checkpoint, as a clock advance is | An advance changes rows that precede its save, an erasure does not. A key with input would never be seen erased |
+| A filter of erased keys in each snapshot | Keeps the list of erased people for the life of the job, and costs each read |
+| A command topic | Needs a second source in each job |
+
+**History.** A time map is ordered by time, so a key's entries are in every run. Reading a meter's windows is 3,360 remote reads. Dense runs list their times, so the task writes
+a tombstone for each listed time without a read. Only sparse runs are scanned. That scan blocks the barrier, and was not measured at production size.
+
+**Bills.** The state forgets a period after the retention, but the sink keeps its row. The meter job therefore deletes every period from 1999-12 to the meter's latest, about 330 rows.
+
+**Why `--erasable` is off by default.** A stream with deletes has another declaration. A job that an earlier release had saved with unpublished rows would be refused, every PostgreSQL batch would run a `DELETE` that
+existing roles may not, and each Parquet row would get a column. An upgrade already handles a changed declaration, so the flag uses that. Without it, an erasure is refused instead of leaving the bills.
+
+**Commands.** A stop replaces other pending specs. It cannot withdraw an erasure whose checkpoint is in flight, so it is refused. A cancel must always work, and the erasure's answer then says that its outcome is unknown.
+
+**Verification.** The reference checker refuses such an output. Modelling it needs each meter's partition at the erasure's offsets, and the deletes in five readers of output.

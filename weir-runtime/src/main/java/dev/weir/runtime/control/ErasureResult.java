@@ -1,0 +1,20 @@
+package dev.weir.runtime.control;
+
+import java.util.List;
+
+/**
+ * A saved erasure, and the earlier copies of the job's state, which may still have the key.
+ *
+ * @param checkpoint the first one without the key
+ * @param sharingJobs the jobs that still read an earlier savepoint of this one
+ * @param warnings one for each backup store that could not be listed
+ */
+public record ErasureResult(
+    long checkpoint,
+    List<Long> savepoints,
+    List<String> sharingJobs,
+    List<Backup> backups,
+    List<String> warnings) {
+  /** One backup in the store at {@code location}. */
+  public record Backup(String location, String name, long checkpoint) {}
+}
