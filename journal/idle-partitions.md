@@ -17,4 +17,7 @@ The checkpoint protocol is unchanged, since an advance is source state like an o
 **A wrong guess.** The first simulator test expected the watermark to reach the busy partition's last clock. In one seed the sparse partition returned 3 s before the input ended,
 so both became idle in turn, and no partition was left to follow. That is the rule; the test's sparse partition now ends a minute earlier.
 
+**A tester's find.** A partition below `min.insync.replicas` refuses writes, but its leader confirms an unchanged end. With one follower killed for 45 s, 8 advances cleared an alarm falsely and made 2,140 readings late.
+A partition that lacks any replica is now not idle, and each doubt restarts the timeout. Comparing with the topic's minimum would keep a silent partition idle through one broker's outage, but needs its configuration.
+
 `weir verify` checks that an advance lies within its checkpoint's input and never lowers a clock. It cannot know which partitions were idle, so it trusts the value.

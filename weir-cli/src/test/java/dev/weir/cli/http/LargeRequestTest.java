@@ -96,7 +96,7 @@ final class LargeRequestTest {
     Semaphore admissions = fillOperationBudget();
 
     responses.add(sendLargeBody("jobs", SUBMISSION));
-    while (admissions.availablePermits() == 0 && countThreadsIn("startWithJson") == 0)
+    while (admissions.availablePermits() == 0 && countThreadsIn("reserveBytes") == 0)
       Thread.sleep(10);
     responses.add(submitSmallJob());
     admissions.acquire();

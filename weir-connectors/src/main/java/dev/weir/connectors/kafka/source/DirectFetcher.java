@@ -424,7 +424,8 @@ final class DirectFetcher extends Fetcher {
         new Leader(
             Objects.requireNonNull(partition.replica).node,
             partition.currentLeaderEpoch,
-            List.of());
+            List.of(),
+            /* replicaCount= */ 1);
     return new TopicMetadata(
         position.topic(),
         position.partition() + 1,

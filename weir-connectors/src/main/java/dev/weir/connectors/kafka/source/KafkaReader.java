@@ -136,7 +136,7 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public Optional<Duration> findEndAge(int partition) {
-    return fetcher.confirmation.isInDoubt(MonotonicTime.INSTANCE.milliseconds())
+    return fetcher.confirmation.isInDoubt(partition, MonotonicTime.INSTANCE.milliseconds())
         ? Optional.empty()
         : getQueue(partition).findEndAge();
   }

@@ -433,7 +433,8 @@ final class TopicInspector {
         List<Node> inSyncReplicas =
             partition.isrNodes().stream().map(brokersById::get).filter(Objects::nonNull).toList();
         leadersByPartition.put(
-            partition.partitionIndex(), new Leader(broker, epoch, inSyncReplicas));
+            partition.partitionIndex(),
+            new Leader(broker, epoch, inSyncReplicas, partition.replicaNodes().size()));
       }
     }
     return new TopicMetadata(

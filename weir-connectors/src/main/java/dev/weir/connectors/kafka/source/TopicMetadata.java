@@ -17,5 +17,5 @@ record TopicMetadata(
     Map<Integer, Leader> leadersByPartition,
     @Nullable String unconfirmedCause) {
   /** {@code inSyncReplicas} are those of {@code epoch}, and include the leader. */
-  record Leader(Node broker, int epoch, List<Node> inSyncReplicas) {}
+  record Leader(Node broker, int epoch, List<Node> inSyncReplicas, int replicaCount) {}
 }

@@ -35,15 +35,26 @@ final class IdleTracker {
     barrierNanos = nowNanos;
   }
 
-  /** {@code endAge} is present if the read has left the partition at an end of that age. */
-  void recordRead(int recordCount, Optional<Duration> endAge, long nowNanos) {
-    if (recordCount > 0) {
-      recordNanos = nowNanos;
-      remainsIdle = false;
-      targets.clear();
-    }
-    isAtEnd = endAge.isPresent();
-    endAge.ifPresent(age -> confirmationNanos = nowNanos - age.toNanos());
+  /** Records a read that has found records, or may find some. */
+  void recordBacklog(int recordCount, long nowNanos) {
+    if (recordCount > 0) restartSilence(nowNanos);
+    isAtEnd = false;
+  }
+
+  /**
+   * Records a read that has found no record. {@code endAge} is absent if the end is in doubt. The
+   * producer may then have failed to write, so it gets the whole timeout again.
+   */
+  void recordEnd(Optional<Duration> endAge, long nowNanos) {
+    isAtEnd = endAge.filter(age -> age.compareTo(MAX_CONFIRMATION_AGE) <= 0).isPresent();
+    if (isAtEnd) confirmationNanos = nowNanos - endAge.orElseThrow().toNanos();
+    else restartSilence(nowNanos);
+  }
+
+  private void restartSilence(long nowNanos) {
+    recordNanos = nowNanos;
+    remainsIdle = false;
+    targets.clear();
   }
 
   boolean isIdle(long nowNanos) {

@@ -17,7 +17,6 @@ import dev.weir.runtime.task.OperatorOutputs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +101,9 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
     int readCount = (int) (recordCount - previousCount);
     if (idleTracker != null) {
       long nowNanos = monotonicClock.getAsLong(); // A pause after this only ages the confirmation.
-      idleTracker.recordRead(
-          readCount,
-          status == ReadStatus.CAUGHT_UP ? reader.findEndAge(partition) : Optional.empty(),
-          nowNanos);
+      if (readCount == 0 && status == ReadStatus.CAUGHT_UP)
+        idleTracker.recordEnd(reader.findEndAge(partition), nowNanos);
+      else idleTracker.recordBacklog(readCount, nowNanos);
     }
     return readCount;
   }

@@ -51,12 +51,22 @@ final class IdleTrackerTest {
     assertThat(tracker.isIdle(0)).isFalse();
     confirmEnd(1, 1);
     assertThat(tracker.isIdle(SECOND)).isTrue();
-    tracker.recordRead(1, Optional.of(Duration.ZERO), 2 * SECOND);
+    tracker.recordBacklog(1, 2 * SECOND);
     assertThat(tracker.passBarrier(100, 2 * SECOND)).isEqualTo(NO_CLOCK);
+  }
+
+  @Test
+  void timeoutStartsAgainAfterAnOutage() {
+    confirmEnd(3, 3);
+    tracker.recordEnd(Optional.empty(), 50 * SECOND);
+    confirmEnd(51, 51);
+    assertThat(tracker.isIdle(51 * SECOND)).isFalse();
+    confirmEnd(53, 53);
+    assertThat(tracker.isIdle(53 * SECOND)).isTrue();
   }
 
   private void confirmEnd(long confirmationSeconds, long nowSeconds) {
     Duration age = Duration.ofSeconds(nowSeconds - confirmationSeconds);
-    tracker.recordRead(0, Optional.of(age), nowSeconds * SECOND);
+    tracker.recordEnd(Optional.of(age), nowSeconds * SECOND);
   }
 }
