@@ -16,6 +16,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | A sink's identity | Its location, which may change | A name, first that of a stream ([later rules](lagging-sinks-and-new-jobs.md)), appended to the job id in its commit records. Swapped or aliased outputs would otherwise pass as "already published" |
 | Shards of combined upserts | The sink's count, which is 1 for PostgreSQL | A multiple of it, up to the parallelism, so all workers combine |
 | A preparation or a probe | Asks all sinks | It skips an unchanged sink, or one that two workers in turn could not reach. A new partition or a cut-off worker would otherwise wait for the lake |
+| The scan for an added sink, beyond its function | A flag on each shuffled record, which timers and state would lose; refusing by the graph, which would refuse the meter job | A record is dropped before a shuffle or group that leads to no added stream, and a checkpoint callback that only the scan requested counts as the scan. A record that leads to both an added and an append stream halts the job, as does a timer. Filtering only at the outputs doubled 100 appended rows in `AddedSinkScanTest` |
 | A stream in two sinks | Built in | The job writes it under two names |
 
 ## Measured

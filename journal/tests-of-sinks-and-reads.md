@@ -54,7 +54,7 @@ A wrong guess: an Iceberg table that an upgrade had added lacked keys in its fir
 
 ## Review of changed tests
 
-The modified and deleted assertions from 9bb51a79 to c04d7ba8 are as strict as before, or follow a documented change, except these:
+The modified and deleted assertions from 9bb51a79 to c04d7ba8 are as strict as before, or follow a documented change, except these, which have since been tightened:
 
 - `ReadBudgetTest` was deleted with its class. No test that replaces it bounds the memory of concurrent verifications, which `StoreRequests` now limits to four for each worker.
 - `SavedStateTest.stopContinuesBeyondTheCheckpointTimeoutWhileItsReadsComplete` delays a read by 12 minutes instead of each by 6, so it no longer tests what its name says.

@@ -1,9 +1,11 @@
 package dev.weir.architecture;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -82,6 +84,19 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage(library)
+        .check(CLASSES);
+  }
+
+  /** The verifier opens tables as the sink does, but shares no code that writes or reads rows. */
+  @Test
+  void toolsUseIcebergModuleOnlyToOpenTables() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(expandPackages("tools"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.weir.iceberg..")
+                .and(not(nameMatching(".*\\.(CommitTable|IcebergCatalog|IcebergLocation)"))))
         .check(CLASSES);
   }
 

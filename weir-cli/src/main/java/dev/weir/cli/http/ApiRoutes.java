@@ -9,6 +9,7 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
+import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiMessages.Generation;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
@@ -30,6 +31,7 @@ import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.ErasureRequest;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.state.KeyGroups;
@@ -407,8 +409,19 @@ public final class ApiRoutes {
         .thenApply(location -> new LatestCheckpoint(snapshotLocation, location));
   }
 
+  /** A read has no effect, so an outage gets the status after which clients repeat it. */
   private CompletableFuture<ReadRoutes> getReadRoutes(Context context) {
-    return getControl().getReadRoutes(getJobName(context));
+    return getControl()
+        .getReadRoutes(getJobName(context))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Failures.unwrapFailure(failure) instanceof RequestException request
+                            && request.getReason() == RequestException.Reason.OUTAGE
+                        ? new HttpResponseException(
+                            HttpStatus.SERVICE_UNAVAILABLE.getCode(),
+                            String.valueOf(request.getMessage()))
+                        : failure));
   }
 
   /** Only a worker has the code that encodes the key, so any of them gets the request. */

@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
@@ -45,6 +46,10 @@ final class StubCoordinator implements AutoCloseable {
                       case "stopJob", "cancelJob" ->
                           CompletableFuture.completedFuture(
                               generations.merge((String) arguments[0], 1L, Long::sum));
+                      case "getReadRoutes" ->
+                          CompletableFuture.failedFuture(
+                              RequestException.createFailure(
+                                  true, "No worker can answer reads yet"));
                       case "getGenerations" ->
                           CompletableFuture.completedFuture(Map.copyOf(generations));
                       default -> CompletableFuture.completedFuture(status);

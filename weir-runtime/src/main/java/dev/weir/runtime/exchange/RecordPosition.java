@@ -29,7 +29,10 @@ public final class RecordPosition {
   /** True in a read-only checkpoint callback, whose barrier was sent already. */
   public boolean isBehindBarrier;
 
-  /** True in {@link dev.weir.api.KeyedFunction#processSavedKey}. */
+  /**
+   * True in {@link dev.weir.api.KeyedFunction#processSavedKey}, and in a checkpoint callback that
+   * only the scan for an added sink has requested.
+   */
   public boolean isInSavedKey;
 
   /** The number of checkpoint callbacks that the task has begun. */

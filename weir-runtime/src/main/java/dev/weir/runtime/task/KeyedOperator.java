@@ -20,6 +20,9 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,11 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private final boolean hasReadOnlyCallback;
   private boolean isInCheckpointCallback;
   private @Nullable SavedKeyScan savedKeys;
+  private final SavedKeyRouting savedKeyRouting;
+  private final List<String> appendStreams;
+
+  /** The keys whose checkpoint callback only the scan for an added sink has requested. */
+  private final Set<ByteBuffer> scanMarkedKeys = new HashSet<>();
 
   /** The key that the latest barrier has erased, whose due callback must not run. */
   private byte @Nullable [] erasedKey;
@@ -72,6 +80,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     super(chain, nodeIndex);
     this.store = store;
     this.deferred = deferred;
+    savedKeyRouting = chain.createSavedKeyRouting();
+    appendStreams = savedKeyRouting.listAppendStreams(nodeIndex);
     chain.setKeyedContext(this);
     try {
       function = node.factory().apply(new LatchedStateRegistry(store, latch));
@@ -294,7 +304,12 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     if (hasDueCallbacks && store.takeDueMark()) runCallback();
   }
 
+  private boolean removeScanMark() {
+    return !scanMarkedKeys.isEmpty() && scanMarkedKeys.remove(ByteBuffer.wrap(encodeKey()));
+  }
+
   private void runCallback() {
+    boolean isForScan = removeScanMark();
     if (erasedKey != null && Arrays.equals(erasedKey, encodeKey())) return;
     int partition = position.partition;
     long offset = position.offset;
@@ -302,7 +317,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, barrierWatermark);
     position.callbackCount++;
     setInCallback(true);
+    position.isInSavedKey = isForScan;
     function.processCheckpoint(this);
+    position.isInSavedKey = false;
     latch.checkNoFailure();
     meter.countCall();
     setInCallback(false);
@@ -355,6 +372,8 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   }
 
   private void addTimer(long timestamp) {
+    if (savedKeyRouting.isInPartialScan())
+      savedKeyRouting.checkNoAppends("registers a timer", appendStreams);
     store.registerTimer(timestamp);
     hasFinalTimer |= isInCheckpointCallback && jobWatermark == Long.MAX_VALUE;
     if (isInTimer) {
@@ -376,7 +395,10 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
       if (isInCheckpointCallback)
         throw new IllegalStateException(
             "processCheckpoint and processErasure must not call requestCheckpointCallback");
-      return store.markSelectedKey();
+      boolean isNewMark = store.markSelectedKey();
+      if (!savedKeyRouting.isInPartialScan()) removeScanMark();
+      else if (isNewMark) scanMarkedKeys.add(ByteBuffer.wrap(encodeKey()));
+      return isNewMark;
     } catch (Throwable thrown) {
       latch.recordFailure(thrown);
       throw thrown;

@@ -67,6 +67,10 @@ public final class OperatorChain {
     keyedContext = context;
   }
 
+  SavedKeyRouting createSavedKeyRouting() {
+    return new SavedKeyRouting(getNodes(), environment.shape().getOutput(), position);
+  }
+
   boolean shufflesUpserts() {
     return shufflesUpserts;
   }
@@ -192,9 +196,11 @@ public final class OperatorChain {
                 case SourceNode<?> node ->
                     throw new IllegalStateException("The source " + node.name() + " has an input");
               };
-      operatorsByNode.put(nodeIndex, operator);
       if (operator instanceof GroupingOperator<?> grouping)
         groupingsByNode.put(nodeIndex, grouping);
+      if (!(getNodes().get(nodeIndex) instanceof FunctionNode<?, ?>))
+        operator = createSavedKeyRouting().guardOperator(nodeIndex, operator);
+      operatorsByNode.put(nodeIndex, operator);
     }
     return operator;
   }
@@ -254,16 +260,7 @@ public final class OperatorChain {
     };
   }
 
-  /** A stream whose sink has its saved rows already does not get them again. */
   private <T> Operator<T> createOutputOperator(OutputNode<T> node) {
-    Operator<T> operator = createStagingOperator(node);
-    if (environment.shape().getOutput().isScanned(node.name())) return operator;
-    return row -> {
-      if (!position.isInSavedKey) operator.processRecord(row);
-    };
-  }
-
-  private <T> Operator<T> createStagingOperator(OutputNode<T> node) {
     OutputStager<T> stager =
         new OutputStager<>(environment.createStagingContext(), node.schema(), task, position);
     stagers.add(stager);

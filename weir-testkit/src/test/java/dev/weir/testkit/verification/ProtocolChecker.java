@@ -38,7 +38,7 @@ import java.util.TreeSet;
  * process boundary: frames, metadata writes and sink commits.
  */
 final class ProtocolChecker {
-  private static final int MAX_UNPUBLISHED_COUNT = 2;
+  static final int MAX_UNPUBLISHED_COUNT = 2;
   private static final byte[] DEPLOY =
       (MessageCodec.VERSION_PREFIX + "Deploy\n").getBytes(StandardCharsets.UTF_8);
   private static final byte[] TRIGGER =

@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.RunSet;
@@ -21,16 +22,21 @@ import dev.weir.state.table.Table;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A savepoint never changes, and is confirmed only if all its objects are intact in the store. */
@@ -194,11 +200,53 @@ final class SavedStateTest {
         });
   }
 
+  /** Each running request holds a table in the worker's heap. */
   @Test
-  void stopContinuesBeyondTheCheckpointTimeoutWhileItsReadsComplete() {
+  void workerVerifiesAtMostFourPartsAtOnce() {
+    runScript(
+        DISK_BYTES,
+        _ -> {
+          rescaleJob(16);
+          AtomicInteger runningCount = new AtomicInteger();
+          List<Integer> runningCounts = new ArrayList<>();
+          run.cluster.addFrameObserver(
+              (_, frame) -> {
+                String text = new String(frame, StandardCharsets.ISO_8859_1);
+                if (text.startsWith(MessageCodec.VERSION_PREFIX + "CheckTables\n"))
+                  runningCounts.add(runningCount.incrementAndGet());
+                if (text.startsWith(MessageCodec.VERSION_PREFIX + "TablesChecked\n"))
+                  runningCount.decrementAndGet();
+              });
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
+          List<CompletableFuture<Long>> requests =
+              run.sendRequest(
+                  control ->
+                      CompletableFuture.completedFuture(
+                          List.of(control.createSavepoint(JOB_NAME), control.stopJob(JOB_NAME))));
+          run.loop.waitUntil(requests.getLast()::isDone, Duration.ofMinutes(10));
+
+          assertThat(requests.getLast()).isCompleted();
+          assertThat(runningCounts).hasSizeGreaterThanOrEqualTo(16);
+          assertThat(Collections.max(runningCounts)).isEqualTo(4);
+        });
+  }
+
+  private void rescaleJob(int parallelism) {
+    run.sendRequest(control -> control.rescaleJob(JOB_NAME, parallelism).thenApply(_ -> true));
+    run.addNumbers(KEY_COUNT, 2 * KEY_COUNT, Duration.ofMillis(1));
+    run.waitForStatus(
+        _ -> CountingCluster.readRows(run.getSink(), "counts").size() == 2 * KEY_COUNT);
+  }
+
+  /** The checkpoint timeout is 10 minutes. Several short reads exceed it, or one long read. */
+  @ParameterizedTest
+  @CsvSource({"16, 2", "1, 12"})
+  void stopContinuesBeyondTheCheckpointTimeoutDuringVerification(
+      int parallelism, int readDelayMinutes) {
     runScript(
         DISK_BYTES,
         objects -> {
+          if (parallelism > 1) rescaleJob(parallelism);
           long epoch = run.readRecord().epoch();
           // The first pass fails on the manifest, which leaves all tables to the last checkpoint.
           String manifest = run.readRecord().checkpoints().saved().manifestObject();
@@ -207,7 +255,9 @@ final class SavedStateTest {
           CompletableFuture<Long> stop = startStop();
           run.waitForStatus(
               status -> status.message().contains("waits until the workers have verified"));
-          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMinutes(12));
+          run.cluster
+              .getService("objects")
+              .setReadDelay("worker0", Duration.ofMinutes(readDelayMinutes));
           run.sleepFor(Duration.ofMinutes(11));
 
           assertThat(run.readRecord().epoch()).isEqualTo(epoch);

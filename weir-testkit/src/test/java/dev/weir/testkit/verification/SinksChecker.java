@@ -48,8 +48,26 @@ final class SinksChecker {
   void checkSave(CheckpointManifest manifest) {
     savedByCheckpoint.put(
         manifest.checkpoint(), new Saved(manifest, model.advanceTo(asComplete(manifest))));
+    checkBacklogs(manifest.shape().getOutput());
     if (!manifest.backlog().isEmpty())
       loop.getTrace().countEvent("backlog in a manifest", manifest.checkpoint());
+  }
+
+  private void checkBacklogs(OutputShape shape) {
+    long maxCount =
+        shape.combinesCheckpoints() ? shape.maxBacklog() : ProtocolChecker.MAX_UNPUBLISHED_COUNT;
+    for (String name : shape.listSinkNames()) {
+      long count =
+          savedByCheckpoint.tailMap(outputsByName.get(name).checkpoint, false).values().stream()
+              .filter(saved -> saved.manifest().shape().getOutput().findSink(name).isPresent())
+              .count();
+      checkThat(
+          count <= maxCount,
+          "P4: %d checkpoints are unpublished in the sink %s, expected at most %d",
+          count,
+          name,
+          maxCount);
+    }
   }
 
   /** The model follows the input only. {@link Output} checks the scans. */
