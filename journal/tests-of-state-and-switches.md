@@ -7,7 +7,7 @@
 | Find | With the trigger | Without it | State |
 | --- | --- | --- | --- |
 | A backup was confirmed while a sink lacked its checkpoint, and the first site was then lost | 7,763 of 35,511 usage rows were in neither output, with no warning | Exact | Fixed in `bc4aa3c5`: the same script gets a refusal after 30 s, with one sink and with two |
-| With `--idle-timeout 15s`, a killed follower left a partition below `min.insync.replicas` for 45 s. Its leader kept confirming the end, although its producer was blocked | 8 advances, a false `cleared` alarm, 2,140 late revisions, and a healthy status | No advance, no late row | Open at `751ab6d2` |
+| With `--idle-timeout 15s`, a killed follower left a partition below `min.insync.replicas` for 45 s. Its leader kept confirming the end, although its producer was blocked | 8 advances, a false `cleared` alarm, 2,140 late revisions, and a healthy status | No advance, no late row | Fixed in `5c38bc67` |
 | A byte of a backup's table changed, and its time did not | The next backup, the restore and the restored job's savepoint all succeeded | A new time or a deletion caused a new copy | `a6242158` adds a weekly reread, which these tests did not run |
 
 Concurrent rescales all report "now has parallelism N", although only the last one runs. No row depends on that.
