@@ -52,4 +52,7 @@ Three things would not have fitted 30 million meters with 3,360 windows each:
 ## Faults that tests found
 
 - `weir run --from-import` could not be repeated, because a job with state refuses any origin. The command now omits the origin that its job has started from.
+- With 128 shards on MinIO, 31 failed at once with "no object". A hedged upload had left an abandoned try of one shard's result on some drives; MinIO listed it, and discarded it at the first read.
+  A step now reads the next listed name of that result.
+- `weir verify --history` had every shard read the whole billing topic to find the saved bills, which took 5 minutes at a sixteenth of the production size. It now stops after the last commit of the scan.
 - An export after a kill took the job record's last published checkpoint, although the sink already had the next. The record cannot know that, so the export is refused.
