@@ -34,3 +34,19 @@ Slow writes followed the brokers that lost most CPU time to their hosts. In the 
 
 The import's shuffle, the listings and the refill of all caches grow with the number of objects and servers, so only the full size answers that.
 One sixteenth of it runs first, with the same state on each worker, to size the store and time the import.
+
+## The answer at full state
+
+[docs/capacity.md](../docs/capacity.md) has the figures of the one run, and [time-breakdown.md](time-breakdown.md) their causes. The generators kept their pace. No recovery was without a cause.
+
+- **The build** was dfc50b34, with `OpenWindows` as it was before a725c569. The import had started before that commit changed the type of a state, and the job rightly refuses such an import.
+- **The size** is the specified 30 million times 3,360 windows, but 1.33 TB and not 2, because a generated window has one reading.
+- **The store** had one set of four directories on each of 82 servers, without parity. Mirroring would have needed twice the machines. The brokers had `replica.fetch.max.bytes=8388608`, whose own gain is unknown.
+- **The import** took 111,000 CPU-seconds, or 0.91 million windows for each, against a target of 2 million. Reading took 159 s on the mean machine and 268 s on the last, building 588 and 857 s, and the manifest and cleanup 131 s.
+  31 shards and the last step had to be repeated for [an abandoned upload](import.md#faults-that-tests-found). The submission took 22 s.
+- **The first silent worker** came 20 s after the rolling restart's last switch, with a lag of 4 s.
+- **After the start on empty disks,** the lag was below 4 s after 54 s. It rose to 16 s again when 140 tasks moved to 35 workers that had joined late, whose warm-up had not ended after 15 s.
+- **Not run:** a drain, a silent leader, a frozen store server, a rescale, and repetitions of anything but the silent worker.
+
+At one sixteenth of the size, with 8 workers and the same state on each, all 158.8 million records were verified and every target was met. The worst lags were 2.1 s steady and in a rolling restart, 3.9 s at a close, 2.6 s through a silent worker,
+9.0 s in the backfill, 1.9 s in an upgrade, and 18.9 s for a start on empty disks. That suggests that the misses at full size come from waiting for the slowest of many machines, not from the state of each.

@@ -102,3 +102,50 @@ The producers waited for all replicas, but used no transaction, and their topic 
 
 The machines mostly wait, so the gains are in coordination. The commit is 450 ms of serial requests, during which nothing is written. In 44% of the steady writes, the writer first asks all 40 brokers for metadata,
 which makes 3.4 metadata requests for each produce request. The second shuffle carries 0.84 records for each event, and adds 110 to 140 ms to a checkpoint. Timers, the copy, the save and the restore are small.
+
+## Full state, at dfc50b34
+
+One run of the same shape with 1.33 TB of state; [production-shape.md](production-shape.md#the-answer-at-full-state) describes it. The store had 82 servers without mirroring instead of 16 with it, and hosts withheld 7 to 10% instead of 11 to 17%.
+**The gains below are therefore not those of the engine alone.** The plain clients were not repeated, so the limits use the rates above. No backlog was drained.
+
+| | Measured, s | Limit, s | How the limit is counted |
+| --- | --- | --- | --- |
+| Steady checkpoint of 2.0 million rows, trigger to publication | 0.94 | 0.46 | 4 hops of 2 ms; the median upload, 0.035; the save, 0.03; plain producers, 0.37; 3 commit requests of 0.006 |
+| Close, 32.0 million rows | 4.6 | 3.5 | Timers, 0.24; 1,249 MB at 47 MB/s for each store server, 0.32; plain producers, 2.9; save and commit, 0.05 |
+| Silent worker, to the first publication | 6.5, 5.6, 6.5 | 2.6 | The timeout for silence, 1.5; the median restore, 0.2; one checkpoint of 5 million rows, 0.9 |
+
+| Milliseconds since the trigger: 50%, 90%, last | Steady, median of 30 | Close | Slowest of the backfill, 15.4 million rows |
+| --- | --- | --- | --- |
+| Trigger received | 1, 3, 20 | 2, 4, 12 | 10, 14, 36 |
+| Meters aligned | 48, 62, 105 | 31, 51, 91 | 127, 137, 505 |
+| Timers fired | 49, 62, 105 | 269, 363, 429 | 128, 139, 517 |
+| Meters copied | 60, 80, 144 | 276, 372, 440 | 157, 191, 554 |
+| Feeders aligned and copied | 144, 154, 183 | 439, 444, 458 | 528, 536, 555 |
+| Uploaded and acknowledged | 191, 238, 349 | 485, 622, 781 | 555, 585, 800 |
+| Saved | 383 | 820 | 930 |
+| Transaction begun | 371 | 803 | 1,221 |
+| Shards written | 537, 621, 778 | 2,030, 2,589, 4,027 | 2,027, 3,153, 13,578 |
+| Committed | 940 | 4,597 | 14,000 |
+| Store `PUT`: median, slowest 1% | 35, 142 | 42, 318 | 39, 206; `GET` 14, 176 |
+| Kafka produce: median, slowest 1% | 13, 201 | 38, 646 | 40, 952 |
+| Workers: computing, sending, disk, withheld, waiting, in percent | 4, 13, 0, 7, 76 | 8, 15, 0, 7, 70 | 8, 19, 0, 6, 67 |
+
+| Milliseconds since the fault | Silent worker | Destroyed machine, during a publication | Silent worker | 42 silent workers | All processes, on empty disks |
+| --- | --- | --- | --- | --- | --- |
+| Detected, or the new leader's epoch | 1,512 | 1,858, with about 1 s of uncertainty | 1,584 | 1,451 | 8,768 |
+| Restored | 1,691, 1,774, 2,049 | 2,025, 2,097, 2,279 | 1,766, 1,847, 2,370 | 2,071, 2,236, 2,467 | 11,144, 11,877, 12,771 |
+| Sink fenced | 2,331 | 4,557 | 2,946 | 2,279 | 12,918 |
+| First trigger | 3,072 | 3,282 | 3,396 | 3,472 | 13,782 |
+| First publication | 6,514 | 5,646 | 6,473 | 5,682 | 14,391 |
+
+### What stands in the way
+
+- **One slow broker sets every large publication.** The tail from 90% to the last writer is 1.4 s of the close and 10.4 s of the backfill's slowest checkpoint. Those writers waited for brokers that lost 55 and 66% of their time, and one produce request took 10 s.
+  One broker was last in 12 of 30 steady checkpoints. The next publication cannot overlap that tail.
+- **The backfill starves the sources.** They had no credit for 41% of its first minute and 26% of the rest, while the meters' tasks were 3% busy. The lag was 15 s before that slow publication began.
+  The tasks that had just moved read their history from the store, and a send window follows its slowest receiver; that this is the cause is inferred, not measured.
+- **Every recovery waits 1.0 s between its last restore and its first trigger,** which is the interval. The first checkpoint then takes 0.8 to 1.6 s to save, four times the steady one.
+- **Alignment follows the worker that loses most time to its host,** at 45 to 75%, with the median number of records.
+
+The send window's change removed the steady lack of credit: the meters' tasks went from 11% to 0%, and the sources from 6% to 0%. Metadata requests fell from 1,400 to 190 a second.
+The median steady writer takes 0.15 s for 2 million rows, against 0.4 s for 3.3 million, with 710 produce requests a checkpoint against 790.
