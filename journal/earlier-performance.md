@@ -176,3 +176,37 @@ per CPU-second, in turns with 125, 149 and 152 thousand at `4bcc293`. That is a 
 | 11 | 90 million | 3.26, 2.87, 3.10 | 0.69, 0.64, 0.68 | 4.5 |
 
 That is `benchmarks/nexmark/compare --concurrent` at `5aae718`. Both engines ran at once, on 3 vCPUs each, with the same in-process generator and equal result checksums.
+
+## At b625b52
+
+These rows were in docs/performance.md, with its method. The previous release is `4bcc293`, and the baseline `a58c177`.
+
+| Load | Other engine | Weir, thousand events per CPU-second | Other engine, the same | Ratio of medians | Weir's worst lag, s |
+| --- | --- | --- | --- | --- | --- |
+| 200,000/s, 3 million meters, 1 s interval, 6 vCPUs | Flink | **288, 307, 287** | 45, 56, 56 | 5.2 | 1.4, 1.7, 1.6 |
+| The same on 8 vCPUs, loaded | Previous release | 257, 271, 270 | 137, 161, 151 | 1.8 | 1.4, 1.6, 1.4 |
+| | Baseline | 259, 285, 256 | 156, 160, 163 | 1.6 | 1.4, 1.4, 1.7 |
+
+| Series | Engine | CPU s | Wall s | Median, million events per CPU-second |
+| --- | --- | --- | --- | --- |
+| Idle | **Weir** | **108, 121, 118** | 17.8, 19.0, 18.7 | **2.17** |
+| | Previous release | 107, 117, 102 | 16.4, 17.8, 15.4 | 2.40 |
+| | Flink | 241, 223, 222 | 38.3, 36.1, 34.3 | 1.15 |
+| Loaded | Weir | 134, 130, 128 | 21.0, 23.6, 20.8 | 1.96 |
+| | Previous release | 129, 124, 116 | 20.2, 19.0, 18.2 | 2.06 |
+| | Baseline | 197, 196, 207 | 29.1, 27.7, 29.2 | 1.30 |
+| | Flink | 272, 272, 283 | 56.0, 47.0, 45.2 | 0.94 |
+| Default partitioner, loaded | Weir | 148, 118, 131 | 23.8, 18.3, 20.7 | 1.96 |
+| | Previous release | 118, 120, 120 | 17.9, 17.7, 17.8 | 2.13 |
+| | Flink | 302, 287, 268 | 61.1, 44.8, 42.9 | 0.89 |
+
+## At 62dd458
+
+The fixes after `6e56040` have changed CPU time as follows. The two commits ran alternately on an idle machine, three times each, with verified output, and with the commands of docs/performance.md, without skew.
+
+| Thousand events per CPU-second | With the fixes (`62dd458`) | `6e56040` | Change of the median |
+| --- | --- | --- | --- |
+| Live at 200,000/s on 6 vCPUs | 309, 277, 271 | 309, 291, 277 | -5% |
+| Drain | 2,461, 1,976, 2,016 | 2,225, 2,404, 2,103 | -9% |
+
+Both pairs of ranges overlap. In the last two runs with the fixes, the vCPUs waited 33 to 35 s for the host, against 2 to 9 s in the others. Flink and the output lag were not measured again.

@@ -177,3 +177,24 @@ The cluster used 387 ms of CPU time in each second, so it is **not nearly free**
 | A task that was idle for 10 ms joins the thread that was active last | The task threads woke 266 times instead of 385, and used 27 ms instead of 33; at 200,000/s, 219 instead of 228. Not kept: its effect on a drain and on the lag was not measured |
 | The leader renews its record without reading it first | ZooKeeper and the coordinator used 47 ms instead of 55. Not kept: it changes the schedule of every simulation, and two fixed seeds then failed, one with objects that were never collected. Their causes were not found |
 | Binary control messages | Not built. Encoding and decoding JSON is 2% of such a worker's profile, and under 1% at 200,000/s |
+
+## All changes since 2600439c together
+
+Several sinks, nullable columns, bulk timers and the hot-key sampler had only been timed one by one. The commits ran alternately on an idle machine, each with its own benchmark, with `--skew 0.01 --seed 9173` and verified output.
+
+| Thousand events per CPU-second | `2600439c` | New | Change of the median |
+| --- | --- | --- | --- |
+| `live --cores 6 -- --parallelism 16`, from 60 to 120 s; `768abfdc` | 295, 290, 287 | 294, 307, 316 | +6% |
+| `drain`; `751ab6d2` | 2,349, 2,480, 2,370 | 2,512, 2,307, 2,346 | -1% |
+
+Both pairs of ranges overlap, so the features cost nothing measurable, and **the target of three times the live figure is missed**. In the first live run of `2600439c`, the vCPUs waited 71 s for the host, against at most 3 s in the others.
+
+| Median CPU-seconds in the live minute | `2600439c` | `768abfdc` |
+| --- | --- | --- |
+| Tasks | 11.4 | 11.9 |
+| Snapshots and publication | 11.0 | 9.0 |
+| Compilers | 7.7 | 9.1 |
+| Network and timers | 3.6 | 2.9 |
+| All | 41.4 | 39.2 |
+
+The compilers take back much of the gain in that minute. Later minutes, a close and 1,000,000/s were not measured in this series.

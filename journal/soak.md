@@ -1,0 +1,39 @@
+# An accelerated soak
+
+**Problem.** A job runs for weeks, but the [longest earlier run](state-scenarios.md#soak) had about 5,000 checkpoints. A leak of some bytes in each checkpoint needs far more to show.
+
+## Design
+
+`bin/benchmark soak` runs 500 meters for 100 days of event time, from Kafka to Kafka at a 10 ms interval, on two workers and two coordinators with a directory store.
+2% of the records are dirty, which includes late readings and duplicates from the whole history. Every second day has a leader kill, a worker kill, a rescale, an upgrade or a savepoint.
+
+| Problem | Choice |
+| --- | --- |
+| A restart hides a leak | One worker, one coordinator and ZooKeeper never end. That coordinator loses its term by a pause, and the other one is killed once it leads |
+| A recovery hides a leak in a task or a term | The last 25 days have no fault or change |
+| The used heap includes garbage | Each day's sample is a class histogram after a full collection. `--directory` keeps them, so two days can be compared by class |
+| `--late` falls only before the start, so it expires at day 35 | Delayed readings of `--dirty` are late throughout |
+
+## Result
+
+`18e1b718`, with `--cores 26 --rate 1643 --seed 4711`, at a load average of 20 to 130. **These figures end at day 76, after 76,750 checkpoints and 37 faults and changes. The days without faults and the check of the output are not included.**
+A run of 7 days with each kind of fault and change had exact output. The machine's load limited the rate to between 12 and 54 checkpoints a second.
+
+| Figure | Day 36 | Day 56 | Day 76 |
+| --- | --- | --- | --- |
+| Median trigger to save, and publication, ms | 12, 18 | 9, 14 | 6, 9 |
+| State, MB | 29.4 | 45.4 | 34.2 |
+| Store: objects, MB | 64, 37.3 | 50, 45.6 | 61, 43.1 |
+| Disk caches: files | 96 | 69 | 95 |
+| ZooKeeper: keys, files | 7, 8 | 7, 8 | 7, 8 |
+| Surviving worker: live heap and resident memory, MB | 53.1, 306 | 57.5, 311 | 59.4, 309 |
+| Its threads and open files | 46, 214 | 46, 207 | 46, 216 |
+| Surviving coordinator: live heap and resident memory, MB | 19.8, 205 | 19.9, 207 | 20.2, 206 |
+| Its threads and open files | 37, 195 | 37, 195 | 37, 195 |
+| ZooKeeper's resident memory, MB | 131 | 132 | 133 |
+
+The three days have the same position in the cycle of faults. Checkpoint time fell with the machine's load.
+
+- **A coordinator keeps part of each term that it has lost.** Each such term adds 200 `CheckpointStatus` and 200 `LagStatus` objects, and the heap grows by about 0.1 MB. The reference that holds them was not identified.
+- **State is periodic, not flat.** It rose to 58 MB at day 66, and fell to 31 MB by day 72. So a store needs twice the size of day 35, and a comparison of two periods can mistake the cycle for growth.
+- **The worker's heap is not shown to be flat.** From day 40 to about day 76, its `Table` objects rose from 185 to 509, and its byte arrays from 15 to 23 MB. The heap also falls by 15 MB every 20 days, for a cause that was not found.
