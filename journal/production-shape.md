@@ -37,7 +37,7 @@ One sixteenth of it runs first, with the same state on each worker, to size the 
 
 ## The answer at full state
 
-[docs/capacity.md](../docs/capacity.md) has the figures of the one run, and [time-breakdown.md](time-breakdown.md) their causes. The generators kept their pace. No recovery was without a cause.
+[docs/capacity.md](../docs/capacity.md) has the figures of the one run, and [time-breakdown.md](time-breakdown.md) their causes. `weir verify` accepted 977 commits, 3,138,925,446 rows and all 3,076,465,850 generated records. The generators kept their pace. No recovery was without a cause.
 
 - **The build** was dfc50b34, with `OpenWindows` as it was before a725c569. The import had started before that commit changed the type of a state, and the job rightly refuses such an import.
 - **The size** is the specified 30 million times 3,360 windows, but 1.33 TB and not 2, because a generated window has one reading.
