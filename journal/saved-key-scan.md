@@ -30,3 +30,8 @@ Suspending expiry in each task until its own scan ends is not enough either: a r
 
 **Verification.** Which checkpoint repeats a bill depends on timing. Putting the hash ranges into the commit record would let `weir verify` compute it, but would publish the key hash as a contract.
 The verifier instead reads the keys of the scan's checkpoints first, 8 bytes for each row, and then checks values, repetitions and completeness.
+
+**A later function counted the scan's records twice.** A function whose `processSavedKey` emits to its main output also feeds every other consumer of that output, and those have their own saved state.
+A line in the guide said so, which left the default unsafe. Dropping the records would be wrong for a function without state, and whether a function is idempotent cannot be known.
+So the job halts when such a record reaches a keyed function, a window or a group, other than the shuffle of an upsert stream, unless the job has called `forwardSavedKeys()`.
+The check exists only in attempts that start with pending keys, so steady state pays nothing. A checkpoint callback that a full scan requests is not checked: it is the function's ordinary callback.

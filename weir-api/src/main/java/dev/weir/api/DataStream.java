@@ -10,6 +10,7 @@ import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.api.internal.ColumnValues;
+import dev.weir.api.internal.SavedKeyForwarder;
 import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
@@ -79,6 +80,15 @@ public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowRe
     return new FunctionStream<>(
         pipeline,
         pipeline.addNode(new SummationNode<>(pipeline.createName("sum"), ports, summation)));
+  }
+
+  /**
+   * Declares that the functions after this point accept the records of {@link
+   * KeyedFunction#processSavedKey}, which repeat what those functions have processed already.
+   * Without it, such a record halts the job unless it goes straight to an output stream.
+   */
+  public DataStream<T> forwardSavedKeys() {
+    return applyFunction(pipeline.createName("forward-saved-keys"), new SavedKeyForwarder<>());
   }
 
   /** Returns the records of both streams. The order between the two is unspecified. */

@@ -32,7 +32,8 @@ public interface KeyedFunction<K, T, R> {
    * key's upsert rows. It is called exactly once for each key that has had a value, list or map
    * entry ever since that start, and at most once for any other. The calls are spread over
    * checkpoints, between records, so it sees the key's current state. Until the last one, commit
-   * records are not complete and no entry of a time map expires.
+   * records are not complete and no entry of a time map expires. Its records may reach another
+   * keyed function, a window or a group only through {@link DataStream#forwardSavedKeys}.
    */
   default void processSavedKey(KeyedContext<K, R> context) {}
 

@@ -78,6 +78,7 @@ public final class KeyedTask<K, T, R> extends Task {
     boolean isOrdered = environment.plan().getOrderPlan().isOrdered(stage);
     reader = new BatchReader(isOrdered);
     orderedInput = isOrdered ? new OrderedInput(this) : null;
+    if (!restored.getPendingKeys().isEmpty()) chain.expectSavedKeys();
     operator =
         KeyedOperator.createOperator(
             chain, environment.plan().getNodeIndex(stage), node, store, deferred);

@@ -54,6 +54,7 @@ public final class OperatorChain {
   private final List<OutputStager<?>> stagers = new ArrayList<>();
   private long appliedLimitBytes;
   private boolean shufflesUpserts;
+  private boolean scansSavedKeys;
   private @Nullable KeyedContext<?, ?> keyedContext;
 
   OperatorChain(TaskEnvironment environment, int stage, int task) {
@@ -65,6 +66,11 @@ public final class OperatorChain {
   /** Names the head of a keyed stage, whose current key the upsert rows must hold. */
   void setKeyedContext(KeyedContext<?, ?> context) {
     keyedContext = context;
+  }
+
+  /** Makes the operators that are created from now on check the records of a scan. */
+  void expectSavedKeys() {
+    scansSavedKeys = true;
   }
 
   SavedKeyRouting createSavedKeyRouting() {
@@ -198,7 +204,7 @@ public final class OperatorChain {
               };
       if (operator instanceof GroupingOperator<?> grouping)
         groupingsByNode.put(nodeIndex, grouping);
-      if (!(getNodes().get(nodeIndex) instanceof FunctionNode<?, ?>))
+      if (scansSavedKeys && !(getNodes().get(nodeIndex) instanceof FunctionNode<?, ?>))
         operator = createSavedKeyRouting().guardOperator(nodeIndex, operator);
       operatorsByNode.put(nodeIndex, operator);
     }

@@ -1,9 +1,13 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.OutputNode;
+import dev.weir.api.graph.Port;
+import dev.weir.api.internal.SavedKeyForwarder;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
@@ -12,11 +16,12 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Keeps the records of a {@link SavedKeyScan} for an added sink out of the other streams, which
- * have their rows already.
+ * Keeps the records of a {@link SavedKeyScan} out of the state of other functions, and those for an
+ * added sink out of the other streams. Both have had those records already.
  *
- * <p>Invariant: no such record causes an appended row. {@link RecordPosition#isInSavedKey} does not
- * follow a record through a shuffle, a group or a timer, so the decision is made before those.
+ * <p>Invariant: no such record changes other state unless the job has declared that, and none for
+ * an added sink causes an appended row. {@link RecordPosition#isInSavedKey} does not follow a
+ * record through a shuffle, a group or a timer, so the decision is made before those.
  */
 final class SavedKeyRouting {
   private final List<Node> nodes;
@@ -36,23 +41,46 @@ final class SavedKeyRouting {
 
   /** {@code operator} is the output, shuffle, combiner or summation at {@code nodeIndex}. */
   Operator<Object> guardOperator(int nodeIndex, Operator<Object> operator) {
-    if (output.scannedStreams() == null || !followsKeyedFunction(nodeIndex)) return operator;
     if (listReachableOutputs(nodeIndex).stream().noneMatch(node -> output.isScanned(node.name()))) {
       return record -> {
         if (!position.isInSavedKey) operator.processRecord(record);
       };
     }
-    if (nodes.get(nodeIndex) instanceof OutputNode<?>) return operator;
+    Node node = nodes.get(nodeIndex);
+    if (node instanceof OutputNode<?>) return operator;
+    boolean acceptsRepeats = UpsertShuffle.isShuffleName(node.name()) || isForwarded(nodeIndex);
     List<String> appendStreams = listAppendStreams(nodeIndex);
-    String action = "emits a record to \"%s\"".formatted(nodes.get(nodeIndex).name());
+    String action = "emits a record to \"%s\"".formatted(node.name());
     return record -> {
       boolean isInSavedKey = position.isInSavedKey;
-      if (isInSavedKey) checkNoAppends(action, appendStreams);
+      if (isInPartialScan()) checkNoAppends(action, appendStreams);
+      if (isInSavedKey && !acceptsRepeats) throw createRepeatHalt(action);
       // A full combiner flushes the groups of ordinary records.
       position.isInSavedKey = false;
       operator.processRecord(record);
       position.isInSavedKey = isInSavedKey;
     };
+  }
+
+  private static JobHaltedException createRepeatHalt(String action) {
+    return new JobHaltedException(
+        "processSavedKey %s, which has processed that key's records already and could count it twice. Resume with a --jar whose processSavedKey emits to a side output that goes straight to writeUpserts. If repeats are harmless there, call forwardSavedKeys() on the stream instead."
+            .formatted(action));
+  }
+
+  /** Returns whether every path from a keyed function to {@code nodeIndex} has a forwarder. */
+  private boolean isForwarded(int nodeIndex) {
+    return nodes.get(nodeIndex).inputs().stream()
+        .map(Port::nodeIndex)
+        .allMatch(
+            index ->
+                switch (nodes.get(index)) {
+                  case KeyedNode<?, ?, ?> _ -> false;
+                  case FunctionNode<?, ?> node
+                      when node.function() instanceof SavedKeyForwarder<?> ->
+                      true;
+                  default -> isForwarded(index);
+                });
   }
 
   /** Returns the append streams that the node at {@code nodeIndex} can write. */
@@ -68,16 +96,6 @@ final class SavedKeyRouting {
     throw new JobHaltedException(
         "While the streams %s are written to their new sink, processSavedKey %s, which could repeat rows of the append streams %s. Resume with a --jar whose processSavedKey emits those upserts directly, in the function that writes them."
             .formatted(output.scannedStreams(), action, appendStreams));
-  }
-
-  private boolean followsKeyedFunction(int nodeIndex) {
-    BitSet ancestors = new BitSet();
-    ancestors.set(nodeIndex);
-    for (int index = nodeIndex; index >= 0; index = ancestors.previousSetBit(index - 1)) {
-      if (index != nodeIndex && nodes.get(index) instanceof KeyedNode<?, ?, ?>) return true;
-      nodes.get(index).inputs().forEach(port -> ancestors.set(port.nodeIndex()));
-    }
-    return false;
   }
 
   private List<OutputNode<?>> listReachableOutputs(int nodeIndex) {

@@ -24,6 +24,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,6 +38,8 @@ final class AddedSinkScanTest {
 
   record Row(long key) {}
 
+  record Count(long key, long count) {}
+
   /** How {@code processSavedKey} reaches the upsert stream {@code keys}. */
   enum ScanPath {
     /** Directly. It also emits to the second function, which writes only appends. */
@@ -47,7 +50,11 @@ final class AddedSinkScanTest {
     SECOND_FUNCTION,
     /** From the scan of the second function alone, which corrects the two previous paths. */
     SECOND_SCAN,
-    SHUFFLE
+    SHUFFLE,
+    /** Through a function that counts its records, and writes only upserts. */
+    COUNTER,
+    /** From the scan of the counter alone, which corrects the previous path. */
+    COUNTER_SCAN
   }
 
   private final EventLoop loop = new EventLoop(1, false);
@@ -89,9 +96,9 @@ final class AddedSinkScanTest {
     public void processSavedKey(KeyedContext<Long, Row> context) {
       switch (path) {
         case CHECKPOINT_CALLBACK -> context.requestCheckpointCallback();
-        case SECOND_SCAN -> {}
+        case SECOND_SCAN, COUNTER_SCAN -> {}
         case TIMER -> context.registerTimer(Long.MIN_VALUE);
-        case DIRECT, SECOND_FUNCTION, SHUFFLE -> processCheckpoint(context);
+        case DIRECT, SECOND_FUNCTION, SHUFFLE, COUNTER -> processCheckpoint(context);
       }
     }
   }
@@ -119,6 +126,40 @@ final class AddedSinkScanTest {
     public void processSavedKey(KeyedContext<Long, Row> context) {
       context.emitRecord(new Row(context.getKey()));
     }
+  }
+
+  private static final class CountingFunction implements KeyedFunction<Long, Row, Count> {
+    private final ValueState<Long> count;
+
+    CountingFunction(StateRegistry registry) {
+      count = registry.declareValueState("count", Long.class);
+    }
+
+    @Override
+    public void processRecord(Row row, KeyedContext<Long, Count> context) {
+      count.setValue(count.getValueOrDefault(0L) + 1);
+      processSavedKey(context);
+    }
+
+    @Override
+    public void processSavedKey(KeyedContext<Long, Count> context) {
+      context.emitRecord(new Count(context.getKey(), count.getValueOrDefault(0L)));
+    }
+  }
+
+  @Test
+  void haltsBeforeCountingSavedKeysTwiceAndResumesWithCorrectedCode() {
+    runWithAddedSink(
+        ScanPath.COUNTER,
+        () -> {
+          waitUntil(() -> client.findJobStatus("job").orElseThrow().state() == JobState.HALTED);
+          assertThat(client.findJobStatus("job").orElseThrow().message())
+              .contains("\"counter\"", "could count it twice", "forwardSavedKeys");
+          submitJob(ScanPath.COUNTER_SCAN, true);
+          checkOutput();
+          assertThat(CountingCluster.readRows(addedSink, "keys"))
+              .allSatisfy(row -> assertThat(row.get(1)).isEqualTo(1L));
+        });
   }
 
   @ParameterizedTest
@@ -200,6 +241,7 @@ final class AddedSinkScanTest {
     first.getSideOutput(SIDE_ROWS).writeAppends("first-rows", Row.class);
     FunctionStream<Row> second =
         first
+            .forwardSavedKeys()
             .partitionByKey(Row::key, Long.class, Row.class)
             .applyFunction(
                 "second",
@@ -207,6 +249,11 @@ final class AddedSinkScanTest {
     second.writeAppends("second-rows", Row.class);
     switch (path) {
       case SECOND_FUNCTION, SECOND_SCAN -> second.writeUpserts("keys", Row.class, "key");
+      case COUNTER, COUNTER_SCAN ->
+          first
+              .partitionByKey(Row::key, Long.class, Row.class)
+              .applyFunction("counter", CountingFunction::new)
+              .writeUpserts("keys", Count.class, "key");
       case SHUFFLE -> first.writeShuffledUpserts("keys", Row.class, "key");
       case DIRECT, CHECKPOINT_CALLBACK, TIMER -> first.writeUpserts("keys", Row.class, "key");
     }

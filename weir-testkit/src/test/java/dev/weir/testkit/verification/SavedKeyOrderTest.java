@@ -149,6 +149,7 @@ final class SavedKeyOrderTest {
         .readSource("keys", sourcesByJob.get(name))
         .partitionByKey(Event::key, Long.class, Event.class)
         .applyFunction("numbering", NumberingFunction::new)
+        .forwardSavedKeys()
         .partitionByKey(Item::key, Long.class, Item.class)
         .applyFunction("arrivals", SavedKeyOrderTest::createArrivalFunction)
         .writeAppends("arrivals", Arrival.class);
