@@ -3,6 +3,7 @@ package dev.weir.cli.client;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.JobStatus;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,9 +92,16 @@ public final class ControlCommands {
     @Override
     Result runCommand(ApiClient client) {
       client.rescaleJob(jobName, parallelism);
-      return new Result(
-          client.getJob(jobName),
-          "The job %s now has parallelism %d.".formatted(jobName, parallelism));
+      JobStatus status = client.getJob(jobName);
+      return new Result(status, describeResult(status));
+    }
+
+    private String describeResult(JobStatus status) {
+      int currentParallelism = status.settings().parallelism();
+      return currentParallelism == parallelism
+          ? "The job %s now has parallelism %d.".formatted(jobName, parallelism)
+          : "The job %s has parallelism %d, because a later command has replaced %d."
+              .formatted(jobName, currentParallelism, parallelism);
     }
   }
 
