@@ -210,3 +210,86 @@ The fixes after `6e56040` have changed CPU time as follows. The two commits ran 
 | Drain | 2,461, 1,976, 2,016 | 2,225, 2,404, 2,103 | -9% |
 
 Both pairs of ranges overlap. In the last two runs with the fixes, the vCPUs waited 33 to 35 s for the host, against 2 to 9 s in the others. Flink and the output lag were not measured again.
+
+## At b625b52 and before
+
+The previous release is `4bcc293`, with a hand-tuned job. Runs outside "Output lag" were on a loaded machine.
+
+### Output lag
+
+Four workers with 16 tasks on 16 vCPUs take 200,000 events/s from 3 million meters, with snapshots on MinIO.
+The silent loss pauses a worker and removes its disk, just before it acknowledges a checkpoint.
+
+```sh
+bin/benchmark failure --worker-memory 4g --fault stop --warmup 10s --fault-after 20s --duration 28s -- --parallelism 16 --checkpoint-interval 1s
+bin/benchmark failure --worker-memory 4g --fault none --warmup 20s --duration 53s -- --parallelism 16 --checkpoint-interval 200ms
+```
+
+| Interval | Figure, s | Weir | Previous release | Target |
+| --- | --- | --- | --- | --- |
+| 1 s | Worst lag through a silent loss | **2.81, 2.72, 2.81** | 5.51, 4.91, 4.81 | 3 |
+| | From the loss until all tasks run | 1.49, 1.39, 1.54 | 3.86, 3.63, 3.37 | |
+| | Worst steady lag | 1.31, 1.27, 1.26 | 1.31, 1.21, 1.31 | |
+| 200 ms | Median lag | 0.26, 0.26, 0.26 | 0.30, 0.21, 0.21 | |
+| | Worst lag outside the close | **0.41, 0.41, 0.42** | Not reported | 0.5 |
+| | Worst lag, which is when 3 million windows close | **1.11, 1.26, 1.11** | 1.51, 1.31, 1.51 | 2 |
+
+Each version ran its own benchmark, and the previous release's lag monitor reads 0.05 to 0.1 s lower.
+
+The floor of a silent loss is 2.5 to 2.6 s, of which the interval, the lost checkpoint and the detection take 2.2 s. The rest is mostly the restore, which needs CPU:
+on 7 or 8 vCPUs the lag was 3.1 to 4.0 s, which **misses the target** ([journal](rollback.md)).
+Flink's lag was 7.0 s in one earlier run on 16 vCPUs with a 3 s heartbeat timeout. Against that one run, the target of half of Flink's lag is met.
+
+The targets at 200 ms are for 30 GB of state, skew, late readings and 15 minutes of load. **That setting has not been run**, so these figures do not show that the targets are met there.
+The floor of the close is about 0.5 s. Its bottleneck is firing timers in code that the JIT has not optimized yet ([journal](window-close.md)).
+
+### Other jobs
+
+These figures are from a loaded machine and a slightly earlier revision ([journal](plain-job.md)).
+
+`bin/benchmark orders --repeats 3 --checkout previous=DIR` runs an untuned job with JSON input, a join, windows and upserts to PostgreSQL, and verifies all output.
+
+| Events | Weir, thousand events per CPU-second | Previous release | CPU time, against a target of 50% |
+| --- | --- | --- | --- |
+| 20 million | 371, 434, 391 | 196, 203, 180 | 50%: just met |
+| 1 million | 73, 65, 63 | 59, 53, 56 | 86%: **missed**, because start-up and warm-up dominate |
+
+### Checkpoints under skew and overload
+
+`bin/benchmark alignment CASE --duration 30s` (45s in some runs) verifies all output. The target is 2 s at p99 and 5 s at worst.
+
+| Case | Worst trigger to save, s |
+| --- | --- |
+| `hot-key`: one key with 30% of the traffic | 0.53 |
+| `slow-task`: one task slowed 20 times | 0.44, 0.56, 0.63, 1.07, 1.39 |
+| `slow-task-wide`: the same among 128 tasks | 0.91 |
+| `capped-link`: a tenth of its demand | 0.65 |
+| `delayed-link`: 200 ms | 0.51 |
+| `overload`: twice the capacity | 0.40 |
+| `closing-windows`: 3 million at once | 2.67; without other work 0.90, 0.74, 0.76 |
+
+### Other paths and sinks
+
+These runs predate the previous release.
+
+| Path (`benchmarks/other-paths`, 4 vCPUs) | Records | CPU s at the two sizes |
+| --- | --- | --- |
+| Protobuf from Kafka | 3 and 30 million | 10.7, 22.8 |
+| JSON from Kafka | 3 and 30 million | 15.0, 27.0 |
+| JSON Lines files | 3 and 30 million | 13.2, 27.4 |
+| CSV files | 3 and 30 million | 10.7, 26.1 |
+| Directory output, a row for each record | 1 and 10 million | 10.6, 38.5 |
+| A backfill of late readings | 1 and 10 million | 10.6, 24.5 |
+| Start-up to first commit | 1,000 and 10,000 meters | 4.0, 4.5 |
+
+Ten times the input costs at most 3.6 times the CPU. By extrapolation, each path but the last pays 7 to 14 CPU-seconds for start-up and JIT warm-up.
+
+| Sink | Rows per second |
+| --- | --- |
+| Kafka, direct writer, 3 replicas (`KafkaSinkBenchmark`; idle machine) | 3.4, 3.4, 3.6 million; 2.2 million in a cold checkpoint |
+| Kafka, direct writer, one broker | 10 to 20 million |
+| Kafka, stock producer, 3 replicas | 0.33 to 0.39 million |
+| PostgreSQL appends (`SinkBenchmark`) | 0.9 to 1.2 million |
+| PostgreSQL upserts of 1 and 4 million existing keys (`PostgresBenchmark`; medians of 5 alternating rounds on a busy machine): one writer | 163,000 and 123,000 |
+| The same with `writers=8` | 791,000 and 616,000 |
+| The same by a plain load and merge on 8 connections, which is not atomic | 673,000 and 446,000 |

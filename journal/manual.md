@@ -25,3 +25,8 @@ The pages were written beside the code, in shells that had JDK 25 as `JAVA_HOME`
 
 `CodeSampleTest` compiles the project of "Writing jobs". No test runs the pages' shell commands; `SeparateProcessesTest`,
 `ClusterCommandTest` and `RunCommandTest` run the same commands on free ports.
+
+## Making it shorter
+
+With the new features the manual had 50,063 words by `wc -w`, against 45,542 at `2600439c`. Most of the excess retold the branches of the code: what each request of the store does, each state of a lost Kafka transaction, each kind of spill.
+Those pages now give the rule, its reason and its limit, and name the class. About 1,900 words moved out of the manual, beside the code that they describe: the table of each guarantee's tests, and the flags of the benchmarks. Past runs moved to [earlier-performance.md](earlier-performance.md).
