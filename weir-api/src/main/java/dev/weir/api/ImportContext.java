@@ -2,6 +2,7 @@ package dev.weir.api;
 
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 
@@ -17,6 +18,8 @@ public interface ImportContext {
   <K, V> MapState<K, V> getMapState(String name);
 
   <V> ListState<V> getListState(String name);
+
+  <K, V> OrderedState<K, V> getOrderedState(String name);
 
   <V> TimeMapState<V> getTimeMapState(String name);
 

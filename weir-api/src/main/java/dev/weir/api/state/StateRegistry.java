@@ -28,6 +28,12 @@ public interface StateRegistry {
     return new IndexedListState<>(this, name, codec);
   }
 
+  /** Declares a sorted map. It also uses the name {@code name + ".pages"}. */
+  default <K, V> OrderedState<K, V> createOrderedState(
+      String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
+    return new PagedOrderedState<>(this, name, keyEncoding, valueCodec);
+  }
+
   default <T, A> AggregatingState<T, A> declareAggregatingState(
       String name, AggregateFunction<? super T, A> function) {
     return new AggregatingState<>(
@@ -98,6 +104,12 @@ public interface StateRegistry {
   /** Declares a map with the codecs of {@link Codecs#forClass}. */
   default <K, V> MapState<K, V> declareMapState(String name, Class<K> keyType, Class<V> valueType) {
     return declareMapState(name, Codecs.forClass(keyType), Codecs.forClass(valueType));
+  }
+
+  /** Declares a sorted map with {@link KeyEncoding#forClass} and {@link Codecs#forClass}. */
+  default <K, V> OrderedState<K, V> createOrderedState(
+      String name, Class<K> keyType, Class<V> valueType) {
+    return createOrderedState(name, KeyEncoding.forClass(keyType), Codecs.forClass(valueType));
   }
 
   /** Declares a list with the codec of {@link Codecs#forClass}. */

@@ -11,6 +11,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.DescribingCodec;
 import dev.weir.api.internal.FixedLayout;
 import dev.weir.api.state.ListState;
 import dev.weir.runtime.checkpoint.JobShape;
@@ -71,7 +72,11 @@ final class EntryJson {
     if (codec != null) {
       T value = codec.readValue(new ByteArrayInput(bytes));
       try {
-        text = new String(StateJson.formatValue(value), UTF_8);
+        Object content =
+            codec instanceof DescribingCodec<T> describing
+                ? describing.describeValue(value)
+                : value;
+        text = new String(StateJson.formatValue(content), UTF_8);
         if (findValueClass(codec) != null
             && Arrays.equals(
                 parseValue(StateJson.createParser(text), codec), encodeValue(value, codec))) {

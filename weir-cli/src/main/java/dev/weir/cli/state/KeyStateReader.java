@@ -3,8 +3,10 @@ package dev.weir.cli.state;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.state.KeyEncoding;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -81,6 +83,20 @@ final class KeyStateReader implements StateRegistry {
           state.forEachEntry((key, value) -> entries.add(new MapEntry(key, value)));
           if (keyCodec.getSchema().equals(ListState.INDEX_SCHEMA))
             entries.sort(Comparator.comparingLong(entry -> (Long) entry.key()));
+          return entries.isEmpty() ? null : entries;
+        });
+    return state;
+  }
+
+  @Override
+  public <K, V> OrderedState<K, V> createOrderedState(
+      String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
+    OrderedState<K, V> state = store.createOrderedState(name, keyEncoding, valueCodec);
+    readersByName.put(
+        name,
+        () -> {
+          List<MapEntry> entries = new ArrayList<>();
+          state.scanRange(null, null, (key, value) -> entries.add(new MapEntry(key, value)));
           return entries.isEmpty() ? null : entries;
         });
     return state;

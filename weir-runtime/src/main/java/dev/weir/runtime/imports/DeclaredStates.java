@@ -3,8 +3,10 @@ package dev.weir.runtime.imports;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.ImportContext;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.state.KeyEncoding;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -43,6 +45,12 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   }
 
   @Override
+  public <K, V> OrderedState<K, V> createOrderedState(
+      String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
+    return addState(name, store.createOrderedState(name, keyEncoding, valueCodec));
+  }
+
+  @Override
   public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
     return addState(name, store.declareTimeMapState(name, codec, retention));
   }
@@ -68,6 +76,12 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   @SuppressWarnings("unchecked")
   public <V> ListState<V> getListState(String name) {
     return getState(name, ListState.class);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <K, V> OrderedState<K, V> getOrderedState(String name) {
+    return getState(name, OrderedState.class);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -256,6 +257,8 @@ public final class StateDeclarations implements StateRegistry {
     droppedNames.add(savedName);
     if (ListState.INDEX_SCHEMA.equals(savedSchemas.mapKeySchemas().get(savedName)))
       dropState(savedName + ListState.SIZE_SUFFIX);
+    if (savedSchema.startsWith(OrderedState.SCHEMA_PREFIX))
+      dropState(savedName + OrderedState.PAGES_SUFFIX);
   }
 
   private <S> S declareState(String name, Declaration declaration, Class<S> type) {
