@@ -28,10 +28,17 @@ public final class Ports {
 
   /** Returns a port that is free now and that no running JVM has returned before. */
   public static int findFreePort() throws IOException {
+    return findFreePorts(1);
+  }
+
+  /** Returns the first of {@code portCount} consecutive ports, each like {@link #findFreePort}. */
+  public static int findFreePorts(int portCount) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int port = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT);
-      if (reservePort(port)) {
-        return port;
+      int firstPort = ThreadLocalRandom.current().nextInt(FIRST_PORT, END_PORT - portCount + 1);
+      int reservedCount = 0;
+      while (reservedCount < portCount && reservePort(firstPort + reservedCount)) reservedCount++;
+      if (reservedCount == portCount) {
+        return firstPort;
       }
     }
     throw new BindException("No free loopback port in " + FIRST_PORT + ".." + END_PORT);

@@ -11,8 +11,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Forwards ports of {@link #HOST} to the same ports of 127.0.0.1, with a delay or a rate limit. */
 public final class LinkProxy implements AutoCloseable {
@@ -23,7 +23,14 @@ public final class LinkProxy implements AutoCloseable {
   private final LongAdder forwardedBytes = new LongAdder();
   private volatile long delayNanos;
   private volatile double nanosPerByte;
-  private volatile double portNanosPerByte;
+  private volatile LimitSelector limitSelector = (_, _) -> List.of();
+
+  /** Assigns a connection to the limits that both of its directions must pass. */
+  @FunctionalInterface
+  public interface LimitSelector {
+    /** {@code firstBytes} are from the client. */
+    List<RateLimit> selectLimits(int port, byte[] firstBytes);
+  }
 
   public void forwardPort(int port) throws IOException {
     ServerSocket listener = new ServerSocket(port, 1024, InetAddress.ofLiteral(HOST));
@@ -46,9 +53,8 @@ public final class LinkProxy implements AutoCloseable {
     nanosPerByte = 1e9 / bytesPerSecond;
   }
 
-  /** Limits each direction of each port, for all of its connections together. */
-  public void limitPortRate(double bytesPerSecond) {
-    portNanosPerByte = 1e9 / bytesPerSecond;
+  public void setLimitSelector(LimitSelector selector) {
+    limitSelector = selector;
   }
 
   @Override
@@ -57,35 +63,38 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   private void acceptConnections(ServerSocket listener) {
-    AtomicLong inboundBusyUntil = new AtomicLong(System.nanoTime());
-    AtomicLong outboundBusyUntil = new AtomicLong(System.nanoTime());
     while (!listener.isClosed()) {
       try {
         Socket client = listener.accept();
         Socket server = new Socket(InetAddress.getLoopbackAddress(), listener.getLocalPort());
-        Thread.ofPlatform().daemon().start(() -> copyBytes(client, server, inboundBusyUntil));
-        Thread.ofPlatform().daemon().start(() -> copyBytes(server, client, outboundBusyUntil));
+        List<RateLimit> limits = new CopyOnWriteArrayList<>();
+        Consumer<byte[]> limitSetter =
+            bytes -> limits.addAll(limitSelector.selectLimits(listener.getLocalPort(), bytes));
+        Thread.ofPlatform().daemon().start(() -> copyBytes(client, server, limits, limitSetter));
+        Thread.ofPlatform().daemon().start(() -> copyBytes(server, client, limits, _ -> {}));
       } catch (IOException _) {
         // The listener is closed, or the worker has ended.
       }
     }
   }
 
-  private void copyBytes(Socket source, Socket target, AtomicLong busyUntilNanos) {
+  private void copyBytes(
+      Socket source, Socket target, List<RateLimit> limits, Consumer<byte[]> firstBytesHandler) {
     byte[] buffer = new byte[BUFFER_BYTES];
+    boolean isFirstSegment = true;
     try (target;
         ExecutorService writer =
             Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
       target.setTcpNoDelay(true);
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         TimeUnit.NANOSECONDS.sleep((long) (length * nanosPerByte));
-        long nowNanos = System.nanoTime();
-        long transferNanos = (long) (length * portNanosPerByte);
-        long sentNanos =
-            busyUntilNanos.updateAndGet(until -> Math.max(until, nowNanos) + transferNanos);
-        if (transferNanos > 0) TimeUnit.NANOSECONDS.sleep(sentNanos - nowNanos);
-        forwardedBytes.add(length);
         byte[] segment = Arrays.copyOf(buffer, length);
+        if (isFirstSegment) firstBytesHandler.accept(segment);
+        isFirstSegment = false;
+        long waitNanos = 0;
+        for (RateLimit limit : limits) waitNanos = Math.max(waitNanos, limit.reserveBytes(length));
+        TimeUnit.NANOSECONDS.sleep(waitNanos);
+        forwardedBytes.add(length);
         long dueNanos = System.nanoTime() + delayNanos;
         var _ =
             writer.submit(

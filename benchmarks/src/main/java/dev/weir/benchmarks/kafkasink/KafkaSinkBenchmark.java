@@ -12,6 +12,7 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.benchmarks.alignment.RateLimit;
 import dev.weir.benchmarks.meter.ProcessThrottle;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -50,7 +51,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  * stock consumer.
  *
  * <p>The first argument is an unused directory. The others have the form {@code NAME=VALUE}; see
- * {@link #DEFAULT_OPTIONS}.
+ * {@link #DEFAULT_OPTIONS}. The last broker has {@code slow-broker-percent} of the others' rate,
+ * and is paused for {@code pause-millis} at a time.
  */
 public final class KafkaSinkBenchmark {
   private record Row(
@@ -59,9 +61,11 @@ public final class KafkaSinkBenchmark {
   private static final Map<String, String> DEFAULT_OPTIONS =
       Map.ofEntries(
           Map.entry("writer", "direct"),
+          Map.entry("compression", "lz4"),
           Map.entry("brokers", "3"),
           Map.entry("delay-millis", "0"),
           Map.entry("megabytes-per-second", "0"),
+          Map.entry("slow-broker-percent", "100"),
           Map.entry("pause-millis", "0"),
           Map.entry("shards", "32"),
           Map.entry("rows", "200000"),
@@ -69,6 +73,11 @@ public final class KafkaSinkBenchmark {
           Map.entry("checkpoints", "100"),
           Map.entry("recoveries", "5"),
           Map.entry("silent-brokers", "0"));
+
+  /** Meter ids have 13 digits, like those of {@code weir generate}. */
+  private static final long FIRST_METER_ID = 1_000_000_000_000L;
+
+  private static final long METER_ID_RANGE = 600_000_000_000L;
   private static final Duration REJOIN_TIME = Duration.ofSeconds(8);
   private static final RowFormat<Row> FORMAT =
       new RowFormat<Row>()
@@ -117,6 +126,8 @@ public final class KafkaSinkBenchmark {
                 Map.of(
                     "kafka-writer",
                     Objects.requireNonNull(options.get("writer")),
+                    "kafka-compression",
+                    Objects.requireNonNull(options.get("compression")),
                     "output-partitions",
                     "" + getCount(options, "shards"))));
     shards =
@@ -140,7 +151,7 @@ public final class KafkaSinkBenchmark {
             Path.of(arguments[0]),
             getCount(options, "brokers"),
             Duration.ofMillis(getCount(options, "delay-millis")),
-            getCount(options, "megabytes-per-second"))) {
+            createRateLimits(options))) {
       KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(options, brokers);
       benchmark.sink.prepareStreams(List.of(STREAM), 1);
       try (ProcessThrottle throttle = new ProcessThrottle()) {
@@ -154,6 +165,16 @@ public final class KafkaSinkBenchmark {
       benchmark.checkRowCount();
       benchmark.printSamples();
     }
+  }
+
+  private static List<RateLimit> createRateLimits(Map<String, String> options) {
+    double bytesPerSecond = getCount(options, "megabytes-per-second") * 1e6;
+    if (bytesPerSecond == 0) return List.of();
+    List<RateLimit> limits = new ArrayList<>();
+    while (limits.size() < getCount(options, "brokers") - 1)
+      limits.add(new RateLimit(bytesPerSecond));
+    limits.add(new RateLimit(bytesPerSecond * getCount(options, "slow-broker-percent") / 100));
+    return limits;
   }
 
   private static int getCount(Map<String, String> options, String name) {
@@ -171,6 +192,7 @@ public final class KafkaSinkBenchmark {
         Map<Shard, ArrayDeque<byte[]>> chunks = encodeRows();
         long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
         long startBrokerCpuNanos = brokers.measureCpuNanos();
+        long startTransferNanos = brokers.measureTransferNanos();
         long startNanos = System.nanoTime();
         SinkTransaction transaction = beginTransaction(session);
         long begunNanos = System.nanoTime();
@@ -181,6 +203,8 @@ public final class KafkaSinkBenchmark {
         checkpoint++;
         addSample("begin", begunNanos - startNanos);
         addSample("write", writtenNanos - begunNanos);
+        addSample(
+            "slowest broker's transfers", brokers.measureTransferNanos() - startTransferNanos);
         addSample("written to visible", visibilityNanos.take() - writtenNanos);
         addSample("written to confirmed", endNanos - writtenNanos);
         addSample("whole transaction", endNanos - startNanos);
@@ -278,7 +302,7 @@ public final class KafkaSinkBenchmark {
       long exported = (bits & 7) == 0 ? (bits >>> 3) & 0xfffff : 0;
       encoder.appendRow(
           new Row(
-              1 + random.nextInt(3_000_000),
+              FIRST_METER_ID + random.nextLong(METER_ID_RANGE),
               "2027-01",
               imported,
               imported / 7,

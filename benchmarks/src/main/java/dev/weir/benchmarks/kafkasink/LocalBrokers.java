@@ -1,6 +1,9 @@
 package dev.weir.benchmarks.kafkasink;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.weir.benchmarks.alignment.LinkProxy;
+import dev.weir.benchmarks.alignment.RateLimit;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -13,21 +16,27 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
  * Brokers on this machine. Each system property {@code broker.NAME} sets their property {@code
- * NAME}. A round-trip delay, and a rate limit for each broker, apply to clients and to replication.
- * Zero means none.
+ * NAME}. A round-trip delay applies to clients and to replication. So does each broker's rate
+ * limit, which covers all that it sends and receives, as a leader and as a follower.
  */
 final class LocalBrokers implements AutoCloseable {
   private static final String PROPERTY_PREFIX = "broker.";
+  private static final Pattern FOLLOWER_CLIENT_ID = Pattern.compile("broker-(\\d+)-fetcher");
 
   private final LinkProxy proxy = new LinkProxy();
+  private final List<RateLimit> limits;
   private final KafkaCluster cluster;
 
-  LocalBrokers(Path directory, int brokerCount, Duration roundTripDelay, int megabytesPerSecond)
+  /** {@code limits} is empty, or has an element for each broker. */
+  LocalBrokers(Path directory, int brokerCount, Duration roundTripDelay, List<RateLimit> limits)
       throws IOException {
+    this.limits = limits;
     Map<String, String> properties = new HashMap<>();
     for (String name : System.getProperties().stringPropertyNames()) {
       if (name.startsWith(PROPERTY_PREFIX))
@@ -35,14 +44,27 @@ final class LocalBrokers implements AutoCloseable {
     }
     KafkaCluster.Builder builder =
         KafkaCluster.createBuilder(directory).setBrokerCount(brokerCount).addProperties(properties);
-    if (roundTripDelay.isPositive() || megabytesPerSecond > 0) {
-      int firstPort = Ports.findFreePort();
+    if (roundTripDelay.isPositive() || !limits.isEmpty()) {
+      int firstPort = Ports.findFreePorts(brokerCount);
       for (int index = 0; index < brokerCount; index++) proxy.forwardPort(firstPort + index);
       proxy.setDelay(roundTripDelay.dividedBy(2));
-      if (megabytesPerSecond > 0) proxy.limitPortRate(megabytesPerSecond * 1e6);
+      if (!limits.isEmpty())
+        proxy.setLimitSelector((port, bytes) -> selectLimits(port - firstPort, bytes));
       builder.setFirstPort(firstPort).setAdvertisedHost(LinkProxy.HOST);
     }
     cluster = builder.start();
+  }
+
+  private List<RateLimit> selectLimits(int brokerIndex, byte[] firstRequest) {
+    Matcher follower = FOLLOWER_CLIENT_ID.matcher(new String(firstRequest, ISO_8859_1));
+    return follower.find()
+        ? List.of(limits.get(brokerIndex), limits.get(Integer.parseInt(follower.group(1))))
+        : List.of(limits.get(brokerIndex));
+  }
+
+  /** Returns the greatest time that any broker's transfers so far have taken at its rate. */
+  long measureTransferNanos() {
+    return limits.stream().mapToLong(RateLimit::getBusyNanos).max().orElse(0);
   }
 
   String getBootstrapServers() {
