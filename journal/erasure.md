@@ -23,3 +23,9 @@ existing roles may not, and each Parquet row would get a column. An upgrade alre
 **Commands.** A stop replaces other pending specs. It cannot withdraw an erasure whose checkpoint is in flight, so it is refused. A cancel must always work, and the erasure's answer then says that its outcome is unknown.
 
 **Verification.** The reference checker refuses such an output. Modelling it needs each meter's partition at the erasure's offsets, and the deletes in five readers of output.
+
+**An erasure overtook its key's backlog.** It rode on the next checkpoint, whatever the lag, so a meter whose readings had stopped was created again, with a bill for 16 of its 400 readings.
+It now waits until a saved checkpoint has passed the end offsets that the readers learned after the command (`ErasureGate`). The readers' caught-up flag alone is not enough, because it holds for a second after a burst;
+it decides only for a source without end offsets. For files, that means the last checkpoint. A refusal during a backlog was rejected, because the job can continue correctly.
+
+**A key with NUL or an unpaired surrogate** reached PostgreSQL's `jsonb` in the commit record, so a saved checkpoint could never be published. The commit record now has the key's escaped text.

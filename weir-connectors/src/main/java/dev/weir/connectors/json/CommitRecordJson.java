@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.ClockAdvance;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Erasure;
@@ -112,7 +113,7 @@ public final class CommitRecordJson {
     for (Erasure erasure : erasures) {
       generator.writeStartObject();
       generator.writeStringField("function", erasure.function());
-      generator.writeStringField("key", erasure.key());
+      generator.writeStringField("key", Utf8.escapeUnstorableCharacters(erasure.key()));
       generator.writeEndObject();
     }
     generator.writeEndArray();

@@ -16,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
+import dev.weir.api.sink.CommitRecord;
+import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
@@ -111,6 +113,20 @@ class PostgresSinkTest extends FencingContract {
       publisher.get();
     }
     assertPublished(200);
+  }
+
+  @Test
+  void commitsErasureOfKeyThatJsonbCannotStore() throws Exception {
+    List<Erasure> erasures = List.of(new Erasure("sum", "k\0"), new Erasure("sum", "k\ud800"));
+    CommitRecord commit =
+        new CommitRecord(
+            1, Map.of(), Map.of(), List.of(), "job", "id-1", 1, true, null, List.of(), erasures);
+    try (SinkSession session = sink.openSession(createContext(1))) {
+      session.beginTransaction(commit, Map.of()).commitTransaction();
+    }
+    assertThat(sink.readLastCommit().orElseThrow().erasures())
+        .extracting(Erasure::key)
+        .containsExactly("k\\u0000", "k\\ud800");
   }
 
   @Test

@@ -24,11 +24,18 @@ public final class SimulatedSource<T> implements Source<T> {
   private final RemoteService service;
   private final boolean isBounded;
   private final List<Partition> partitions = new ArrayList<>();
+  private boolean reportsCaughtUp;
 
   SimulatedSource(EventLoop loop, RemoteService service, boolean isBounded) {
     this.loop = loop;
     this.service = service;
     this.isBounded = isBounded;
+    reportsCaughtUp = !isBounded;
+  }
+
+  /** Makes a bounded source report {@link ReadStatus#CAUGHT_UP} between bursts, like a live one. */
+  public void enableCaughtUpStatus() {
+    reportsCaughtUp = true;
   }
 
   /** Adds a partition whose entries become readable in about {@code burstCount} bursts. */
@@ -131,7 +138,7 @@ public final class SimulatedSource<T> implements Source<T> {
         if (hasBacklog) startFetch();
         else partition.waitingCursors.add(this);
       }
-      return hasBacklog || isBounded ? ReadStatus.FETCHING : ReadStatus.CAUGHT_UP;
+      return hasBacklog || !reportsCaughtUp ? ReadStatus.FETCHING : ReadStatus.CAUGHT_UP;
     }
 
     private boolean passEntry(RecordConsumer<T> consumer) {

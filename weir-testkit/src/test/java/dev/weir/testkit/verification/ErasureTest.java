@@ -142,6 +142,7 @@ final class ErasureTest {
       cluster = new SimulatedCluster(loop, new ClusterSettings(2, 3, 1, memoryBytes, 0, 64 << 20));
       client = new ClusterClient(cluster);
       source = cluster.addSource(true);
+      source.enableCaughtUpStatus();
       sink = cluster.addSink(new SimulatedSink.Settings(2, true, 1));
       addPartition(0, Duration.ofMillis(1));
       addPartition(1, Duration.ofSeconds(90));
@@ -295,6 +296,27 @@ final class ErasureTest {
             assertThat(run.eraseKey("totals", "1").savepoints()).containsExactly(savepoint);
             run.checkOutput();
             assertThat(hasCrashed[0]).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void erasesAfterTheBacklogThatPrecedesTheCommand() {
+    try (Fixture run = new Fixture(1, 256 << 20, true, true)) {
+      run.runScript(
+          () -> {
+            run.cluster.getService("source").freezeServer(Duration.ofSeconds(9).toNanos());
+            run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
+            long endOffset = run.source.getReadableEndOffset(1);
+            long checkpoint = run.eraseKey("totals", "1").checkpoint();
+            run.checkOutput();
+            assertThat(run.sink.getPublications())
+                .filteredOn(publication -> publication.commit().checkpoint() == checkpoint)
+                .singleElement()
+                .satisfies(
+                    publication ->
+                        assertThat(publication.commit().offsets().get("1"))
+                            .isGreaterThanOrEqualTo(endOffset));
           });
     }
   }

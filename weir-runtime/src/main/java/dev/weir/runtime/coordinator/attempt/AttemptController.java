@@ -7,6 +7,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.collection.SavedChanges;
@@ -70,6 +71,7 @@ public final class AttemptController {
   private @Nullable CheckpointManifest savedManifest;
   private @Nullable Publications publications;
   private @Nullable PendingCheckpoint pending;
+  private @Nullable ErasureGate erasureGate;
   private boolean isOutputChecked;
   private boolean isPublicationAllowed;
   private boolean isSinkRequested;
@@ -345,7 +347,8 @@ public final class AttemptController {
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
     inputCheck.requestPeriodicCheck();
     endTableLoadIfDue();
-    if (pending == null && record.spec().erasure() != null)
+    ErasureGate.Status erasure = computeErasureStatus(record.spec(), savedManifest);
+    if (pending == null && erasure != ErasureGate.Status.WAITING)
       schedule.requestCheckpoint(nextCheckpoint);
     long nowNanos = job.leader().getNanos();
     if (!isRunning() || !schedule.isDue(nextCheckpoint, nowNanos, savedManifest.hasPendingKeys()))
@@ -356,8 +359,18 @@ public final class AttemptController {
         || defersTrigger(nowNanos)) {
       triggerDelay.recordWait(TriggerDelay.Cause.PUBLICATION, nowNanos);
     } else {
-      triggerCheckpoint(record, savedManifest);
+      triggerCheckpoint(record, savedManifest, erasure == ErasureGate.Status.OPEN);
     }
+  }
+
+  private ErasureGate.Status computeErasureStatus(JobSpec spec, CheckpointManifest saved) {
+    if (spec.erasure() == null) return ErasureGate.Status.WAITING;
+    if (erasureGate == null || erasureGate.getGeneration() != spec.generation())
+      erasureGate = new ErasureGate(spec.generation());
+    List<AttemptMetrics.InputSample> samples = getInputEnds().samples();
+    return samples.size() < workers.size()
+        ? ErasureGate.Status.WAITING
+        : erasureGate.computeStatus(samples, saved.sources(), schedule.isCaughtUp());
   }
 
   /** Returns whether the trigger waits for the sink, and schedules the end of that wait. */
@@ -378,11 +391,12 @@ public final class AttemptController {
     return true;
   }
 
-  private void triggerCheckpoint(JobRecord record, CheckpointManifest saved) {
+  private void triggerCheckpoint(JobRecord record, CheckpointManifest saved, boolean erasesKey) {
+    TriggeredErasure erasure = new TriggeredErasure(record.spec(), erasesKey);
     triggerDelay.recordTrigger(job.leader().getNanos());
     pending =
         new PendingCheckpoint(
-            nextCheckpoint, workers.size(), record.spec(), job.leader().platform().scheduler());
+            nextCheckpoint, workers.size(), erasure, job.leader().platform().scheduler());
     pendingTickCount = 0;
     trace.recordTrigger(nextCheckpoint);
     boolean isLast = listener.isLastCheckpoint(nextCheckpoint);
@@ -395,7 +409,7 @@ public final class AttemptController {
             !saved.hasPendingKeys(),
             HeldRecords.listWatermarkLimits(saved.operators()),
             saved.computeIdleClocks(),
-            record.spec().erasure()));
+            erasure.getErasure()));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }

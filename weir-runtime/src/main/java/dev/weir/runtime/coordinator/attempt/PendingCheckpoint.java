@@ -2,7 +2,6 @@ package dev.weir.runtime.coordinator.attempt;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
-import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -42,8 +41,9 @@ final class PendingCheckpoint {
   private final Map<String, Long> advanceNanosBySource = new TreeMap<>();
   private long acknowledgedNanos;
 
-  PendingCheckpoint(long checkpoint, int workerCount, JobSpec spec, Scheduler scheduler) {
-    erasure = new TriggeredErasure(spec);
+  PendingCheckpoint(
+      long checkpoint, int workerCount, TriggeredErasure erasure, Scheduler scheduler) {
+    this.erasure = erasure;
     this.checkpoint = checkpoint;
     this.workerCount = workerCount;
     checkpointId = scheduler.createUniqueId();

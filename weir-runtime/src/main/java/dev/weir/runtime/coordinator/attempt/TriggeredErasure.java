@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TriggeredErasure {
   private final JobSpec spec;
+  private final @Nullable Erasure erasure;
   private @Nullable String refusal;
 
-  /** {@code spec} is the job's at the trigger. */
-  TriggeredErasure(JobSpec spec) {
+  /** {@code spec} is the job's at the trigger, which carries its erasure if {@code isDue}. */
+  TriggeredErasure(JobSpec spec, boolean isDue) {
     this.spec = spec;
+    erasure = isDue ? spec.erasure() : null;
   }
 
   void recordRefusal(String message) {
@@ -27,11 +29,11 @@ final class TriggeredErasure {
 
   /** Returns null if the checkpoint erases nothing. */
   @Nullable Erasure getErasure() {
-    return refusal == null ? spec.erasure() : null;
+    return refusal == null ? erasure : null;
   }
 
   JobRecord completeSave(JobRecord saved, long checkpoint) {
-    if (spec.erasure() == null || !saved.spec().isStillPending(spec)) return saved;
+    if (erasure == null || !saved.spec().isStillPending(spec)) return saved;
     return saved.withOutcome(
         refusal == null
             ? JobSpec.Outcome.createApplied(checkpoint)
