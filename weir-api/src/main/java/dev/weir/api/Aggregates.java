@@ -2,12 +2,18 @@ package dev.weir.api;
 
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.operator.TopAggregate;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Common aggregate functions. */
 public final class Aggregates {
+  /** The highest count of {@link #selectTop}, whose accumulator is decoded for each merge. */
+  public static final int MAX_TOP_COUNT = 1000;
+
   private Aggregates() {}
 
   public static <T> AggregateFunction<T, Long> countRecords() {
@@ -74,5 +80,24 @@ public final class Aggregates {
         return codec;
       }
     };
+  }
+
+  /**
+   * Returns the first {@code count} records in the order of {@code comparator}, as a sorted list.
+   * Records that compare as equal are ordered by their encodings.
+   */
+  public static <T> AggregateFunction<T, List<T>> selectTop(
+      int count, Comparator<? super T> comparator, Codec<T> codec) {
+    if (count < 1 || count > MAX_TOP_COUNT) {
+      throw new ConfigurationException(
+          "Invalid count=%d: expected 1 to %d".formatted(count, MAX_TOP_COUNT));
+    }
+    return new TopAggregate<>(count, comparator, codec);
+  }
+
+  /** Selects the first records with the codec of {@link Codecs#forClass}. */
+  public static <T> AggregateFunction<T, List<T>> selectTop(
+      int count, Comparator<? super T> comparator, Class<T> type) {
+    return selectTop(count, comparator, Codecs.forClass(type));
   }
 }

@@ -22,7 +22,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A stream of records of type {@code T}. A stream may have any number of consumers. */
-public sealed class DataStream<T> permits FunctionStream, SourceStream, WindowResultStream {
+public sealed class DataStream<T>
+    permits FunctionStream, JoinResultStream, SourceStream, TimedResultStream {
   final Pipeline pipeline;
   final List<Port> ports;
 

@@ -4,20 +4,37 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
+import dev.weir.api.internal.operator.AsOfJoinOperator;
+import dev.weir.api.internal.operator.DeduplicationOperator;
+import dev.weir.api.internal.operator.EventTimes;
+import dev.weir.api.internal.operator.IntervalJoinOperator;
+import dev.weir.api.internal.operator.JoinDefinition;
+import dev.weir.api.internal.operator.MatchRange;
+import dev.weir.api.internal.operator.OperatorRuntime;
+import dev.weir.api.internal.operator.SortOperator;
+import dev.weir.api.internal.operator.TaggedValue;
+import dev.weir.api.internal.operator.TimedInput;
 import dev.weir.api.internal.table.TableFunction;
 import dev.weir.api.internal.table.TablePartitioning;
 import dev.weir.api.internal.table.TableSchema;
 import dev.weir.api.read.StateRead;
 import dev.weir.api.state.StateRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A stream that is partitioned by a key of type {@code K}. */
 public final class KeyedStream<K, T> {
+  private static final String LATE = "late-records";
+  private static final String LATE_LEFT = "late-left-records";
+  private static final String LATE_RIGHT = "late-right-records";
+
   private final DataStream<T> input;
   private final Partitioning<K, T> partitioning;
   private final List<Table<?, ?>> tables;
@@ -149,5 +166,195 @@ public final class KeyedStream<K, T> {
             ignoresOrder && second.ignoresOrder,
             mergeReads(second.reads))
         .applyFunction(name, registry -> TaggedRecord.adaptFunction(factory.apply(registry)));
+  }
+
+  /**
+   * Matches each record of this stream, the left one, with the records of {@code right} that have
+   * its key and a time from {@code lower} to {@code upper}, inclusive, after its own. Either bound
+   * may be negative. A record is late if its time is below its watermark.
+   */
+  public <B> IntervalJoin<T, B> matchInterval(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime,
+      Duration lower,
+      Duration upper) {
+    long lowerMillis = EventTimes.convertToMillis("lower", lower);
+    long upperMillis = EventTimes.convertToMillis("upper", upper, lowerMillis);
+    return matchRange(right, leftTime, rightTime, MatchRange.forInterval(lowerMillis, upperMillis));
+  }
+
+  /**
+   * Matches the records of both streams that have one key and one tumbling window of {@code size}.
+   * A record is late if its window has ended, going by its watermark.
+   */
+  public <B> IntervalJoin<T, B> matchWindow(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime,
+      Duration size) {
+    long sizeMillis = EventTimes.convertToMillis("size", size, 1);
+    return matchRange(
+        right,
+        record -> EventTimes.computeLastWindowTime(leftTime.applyAsLong(record), sizeMillis),
+        record -> EventTimes.computeLastWindowTime(rightTime.applyAsLong(record), sizeMillis),
+        MatchRange.forWindow(sizeMillis));
+  }
+
+  private <B> IntervalJoin<T, B> matchRange(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime,
+      MatchRange range) {
+    return new IntervalJoin<>(
+        createTimedInput(leftTime, LATE_LEFT),
+        right.createTimedInput(rightTime, LATE_RIGHT),
+        new StreamJoin.OperatorFactory<>() {
+          @Override
+          public <R> FunctionStream<R> addOperator(String name, JoinDefinition<T, B, R> join) {
+            return prepareOperator()
+                .applyTwoInputFunction(
+                    name,
+                    right.prepareOperator(),
+                    registry -> new IntervalJoinOperator<>(registry, join, range));
+          }
+        });
+  }
+
+  /**
+   * Matches each record of this stream with the last record of {@code right} that has its key and a
+   * time at or before its own, by at most {@code maxAge}. Among equal times, the last in the order
+   * of {@link #sortByTime} counts. A record is late if its time is below its watermark. A result is
+   * emitted when the job watermark has passed the left time, and carries that as its watermark.
+   */
+  public <B> StreamJoin<T, B> matchAsOf(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime,
+      Duration maxAge) {
+    return matchAsOf(right, leftTime, rightTime, EventTimes.convertToMillis("maxAge", maxAge, 0));
+  }
+
+  /** Matches as of a time without a maximum age, so each key's last right record is kept. */
+  public <B> StreamJoin<T, B> matchAsOf(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime) {
+    return matchAsOf(right, leftTime, rightTime, AsOfJoinOperator.NO_MAX_AGE);
+  }
+
+  private <B> StreamJoin<T, B> matchAsOf(
+      KeyedStream<K, B> right,
+      ToLongFunction<? super T> leftTime,
+      ToLongFunction<? super B> rightTime,
+      long maxAgeMillis) {
+    return new StreamJoin<>(
+        createTimedInput(leftTime, LATE_LEFT),
+        right.createTimedInput(rightTime, LATE_RIGHT),
+        new StreamJoin.OperatorFactory<>() {
+          @Override
+          public <R> FunctionStream<R> addOperator(String name, JoinDefinition<T, B, R> join) {
+            return tagWithSource()
+                .applyTwoInputFunction(
+                    name,
+                    right.tagWithSource(),
+                    registry -> new AsOfJoinOperator<>(registry, join, maxAgeMillis));
+          }
+        });
+  }
+
+  /**
+   * Emits one result for each pair of records with one key, whatever their times. It keeps every
+   * record of both streams forever. Results are emitted as by an {@link IntervalJoin}.
+   */
+  public <B, R> DataStream<R> joinUnbounded(
+      String name, KeyedStream<K, B> right, BiFunction<? super T, ? super B, ? extends R> joiner) {
+    return matchRange(right, _ -> 0, _ -> 0, MatchRange.UNBOUNDED)
+        .<R>joinInner(name, joiner)
+        .discardLateRecords();
+  }
+
+  /**
+   * Emits each key's records in time order, once the job watermark has passed their time, which
+   * they then carry as their watermark. A record is late if its time is below its watermark.
+   *
+   * <p>Equal times are ordered by the source's name, partition and offset, and the records of one
+   * offset as they were emitted. After a keyed function or a combiner that order is not known:
+   * there, the partition, the offset (-1 after a timer or a join) and a hash of the record's
+   * encoding decide.
+   */
+  public TimedResultStream<T, T> sortByTime(String name, ToLongFunction<? super T> timeSelector) {
+    TimedInput<T> timed = createTimedInput(timeSelector, LATE);
+    return applyTimedOperator(name, "sort", timed, registry -> new SortOperator<>(registry, timed));
+  }
+
+  /**
+   * Emits each key's first record in the order of {@link #sortByTime}, and drops the records that
+   * are less than {@code retention} after it. The next record is then a first one again.
+   */
+  public TimedResultStream<T, T> deduplicateRecords(
+      String name, ToLongFunction<? super T> timeSelector, Duration retention) {
+    long retentionMillis = EventTimes.convertToMillis("retention", retention, 1);
+    TimedInput<T> timed = createTimedInput(timeSelector, LATE);
+    return applyTimedOperator(
+        name,
+        "deduplication",
+        timed,
+        registry -> new DeduplicationOperator<>(registry, timed, retentionMillis));
+  }
+
+  /** Groups the records for running results. Each key's state is kept forever. */
+  public GroupedStream<K, T> groupUnbounded() {
+    return new GroupedStream<>(prepareOperator().input, partitioning, null);
+  }
+
+  /**
+   * Groups the records for running results of keys that end, such as those that contain a day. A
+   * key's state is removed when the job watermark reaches its end, and its written rows stay. A
+   * record is late if its watermark has reached that end.
+   *
+   * @param endSelector returns a key's end, exclusive, in epoch milliseconds
+   */
+  public GroupedStream<K, T> groupUntil(ToLongFunction<? super K> endSelector) {
+    return new GroupedStream<>(prepareOperator().input, partitioning, endSelector);
+  }
+
+  private TimedResultStream<T, T> applyTimedOperator(
+      String name,
+      String operator,
+      TimedInput<T> timed,
+      Function<StateRegistry, KeyedFunction<K, TaggedValue<T>, T>> factory) {
+    FunctionStream<T> results = tagWithSource().applyFunction(name, factory);
+    return new TimedResultStream<>(
+        results,
+        LateRecords.requireConsumer(results.getSideOutput(timed.lateTag()), operator, name));
+  }
+
+  private TimedInput<T> createTimedInput(ToLongFunction<? super T> timeSelector, String lateName) {
+    return new TimedInput<>(partitioning.recordCodec(), timeSelector, new OutputTag<>(lateName));
+  }
+
+  /** Returns the input of a built-in operator. No result of one depends on the arrival order. */
+  private KeyedStream<K, T> prepareOperator() {
+    if (tables.isEmpty() && reads.isEmpty()) return ignoreOrder();
+    throw new ConfigurationException(
+        "connectTable and declareRead apply only to applyFunction and applyTwoInputFunction");
+  }
+
+  /** Returns the input of an operator that orders ties, with each record's source rank. */
+  KeyedStream<K, TaggedValue<T>> tagWithSource() {
+    return prepareOperator()
+        .input
+        .<TaggedValue<T>>applyFunction(
+            input.pipeline.createName("tag"),
+            (record, context) ->
+                context.emitRecord(
+                    new TaggedValue<>(
+                        OperatorRuntime.fromContext(context).getSourceRank(), record)))
+        .<K>partitionByKey(
+            tagged -> partitioning.keySelector().apply(tagged.value()),
+            partitioning.keyCodec(),
+            TaggedValue.createCodec("source", partitioning.recordCodec()))
+        .ignoreOrder();
   }
 }

@@ -1,10 +1,14 @@
 package dev.weir.api;
 
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.SessionWindowOperator;
 import dev.weir.api.internal.SlidingWindowOperator;
+import dev.weir.api.internal.operator.KeyAndValue;
+import dev.weir.api.internal.operator.TaggedValue;
+import dev.weir.api.window.TimeWindow;
 import dev.weir.api.window.WindowFunction;
 import dev.weir.api.window.Windows;
 import java.util.function.Function;
@@ -39,16 +43,11 @@ public final class WindowedStream<K, T> {
       String name,
       AggregateFunction<? super T, A> aggregate,
       WindowFunction<? super K, ? super A, ? extends R> function) {
-    Pipeline pipeline = input.pipeline;
     OutputTag<T> lateTag = new OutputTag<>("late-records");
     FunctionStream<Pane<K, A>> panes =
         input.applyFunction(name, createPaneAssigner(aggregate, lateTag));
-    Combiner<Pane<K, A>> combiner = Pane.createCombiner(keyCodec, aggregate);
     DataStream<R> results =
-        new FunctionStream<Pane<K, A>>(
-                pipeline, pipeline.addNode(new CombinerNode<>(name, panes.ports, combiner)))
-            .partitionByKey(
-                Pane::getKey, keyCodec, Pane.<K, A>createCodec(aggregate.getAccumulatorCodec()))
+        shufflePanes(name, panes, keyCodec, aggregate)
             .applyFunction(
                 name,
                 registry ->
@@ -61,6 +60,73 @@ public final class WindowedStream<K, T> {
                               registry, sessions, aggregate, function);
                     });
     return new WindowResultStream<>(name, results, panes.getSideOutput(lateTag));
+  }
+
+  /**
+   * Emits the exact number of distinct values for each key and tumbling or sliding window. Each
+   * value is a key of the function {@code NAME-distinct}, so one window's values are spread over
+   * all tasks and may exceed memory. Values are equal if their encodings are.
+   */
+  public <V, R> WindowResultStream<T, R> countDistinct(
+      String name,
+      Function<? super T, ? extends V> valueSelector,
+      Codec<V> valueCodec,
+      WindowFunction<? super K, ? super Long, ? extends R> function) {
+    if (!(windows instanceof Windows.Sliding(long sizeMillis, long slideMillis))) {
+      throw new ConfigurationException(
+          "The distinct count \"%s\" has session windows; expected tumbling or sliding windows"
+              .formatted(name));
+    }
+    WindowResultStream<T, TaggedValue<K>> lastTimesAndKeys =
+        input
+            .windowByKey(
+                record ->
+                    new KeyAndValue<K, V>(keySelector.apply(record), valueSelector.apply(record)),
+                KeyAndValue.createCodec(keyCodec, valueCodec),
+                timestampSelector,
+                windows)
+            .aggregateRecords(
+                name + "-distinct",
+                Aggregates.countRecords(),
+                (pair, window, _) -> new TaggedValue<>(window.getMaxTimestamp(), pair.key()));
+    DataStream<R> results =
+        lastTimesAndKeys
+            .windowByKey(
+                TaggedValue::value,
+                keyCodec,
+                TaggedValue::tag,
+                new Windows.Sliding(slideMillis, slideMillis))
+            .<Long, R>aggregateRecords(
+                name,
+                Aggregates.countRecords(),
+                (key, slide, count) ->
+                    function.createResult(
+                        key, new TimeWindow(slide.end() - sizeMillis, slide.end()), count))
+            .discardLateRecords(); // A window's result is never late at its last time.
+    return new WindowResultStream<>(name, results, lastTimesAndKeys.getLateRecords());
+  }
+
+  /** Counts distinct values with the codec of {@link Codecs#forClass}. */
+  public <V, R> WindowResultStream<T, R> countDistinct(
+      String name,
+      Function<? super T, ? extends V> valueSelector,
+      Class<V> valueType,
+      WindowFunction<? super K, ? super Long, ? extends R> function) {
+    return countDistinct(name, valueSelector, Codecs.forClass(valueType), function);
+  }
+
+  /** Merges each task's panes of one key and interval, and partitions them by key. */
+  static <K, A> KeyedStream<K, Pane<K, A>> shufflePanes(
+      String name,
+      DataStream<Pane<K, A>> panes,
+      Codec<K> keyCodec,
+      AggregateFunction<?, A> aggregate) {
+    Pipeline pipeline = panes.pipeline;
+    Combiner<Pane<K, A>> combiner = Pane.createCombiner(keyCodec, aggregate);
+    return new FunctionStream<Pane<K, A>>(
+            pipeline, pipeline.addNode(new CombinerNode<>(name, panes.ports, combiner)))
+        .partitionByKey(
+            Pane::getKey, keyCodec, Pane.<K, A>createCodec(aggregate.getAccumulatorCodec()));
   }
 
   /**

@@ -34,6 +34,15 @@ public final class Pane<K, A> {
     maxTimestamp = timestamp;
   }
 
+  /** Returns a partial accumulator of a running aggregate, which has no interval. */
+  public static <K, A> Pane<K, A> createUntimed(K key, A accumulator) {
+    return new Pane<>(key, 0, 0, accumulator);
+  }
+
+  public A getAccumulator() {
+    return accumulator;
+  }
+
   public K getKey() {
     return checkKey(key);
   }

@@ -6,6 +6,7 @@ import static java.lang.invoke.MethodHandles.filterArguments;
 import static java.lang.invoke.MethodHandles.guardWithTest;
 import static java.lang.invoke.MethodType.methodType;
 
+import dev.weir.api.internal.operator.KeyAndValue;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -37,6 +38,8 @@ final class ValueEquality {
   static boolean isSameValue(Object first, Object second) {
     if (first instanceof Long || first instanceof String) return first.equals(second);
     if (first.getClass() != second.getClass()) return false;
+    if (first instanceof KeyAndValue<?, ?> pair && second instanceof KeyAndValue<?, ?> other)
+      return isSameValue(pair.key(), other.key()) && isSameValue(pair.value(), other.value());
     try {
       return (boolean) COMPARISONS.get(first.getClass()).invokeExact(first, second);
     } catch (Throwable thrown) {

@@ -13,6 +13,7 @@ import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.api.internal.UpsertShuffle;
+import dev.weir.api.internal.operator.OperatorRuntime;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.Pace;
@@ -75,6 +76,17 @@ public final class OperatorChain {
 
   SavedKeyRouting createSavedKeyRouting() {
     return new SavedKeyRouting(getNodes(), environment.shape().getOutput(), position);
+  }
+
+  /** See {@link OperatorRuntime#getSourceRank}. */
+  int computeSourceRank() {
+    if (!(environment.plan().getStageNode(stage) instanceof SourceNode<?> source))
+      return OperatorRuntime.NO_SOURCE;
+    return environment.plan().listSources().stream()
+        .map(SourceNode::name)
+        .sorted()
+        .toList()
+        .indexOf(source.name());
   }
 
   boolean shufflesUpserts() {

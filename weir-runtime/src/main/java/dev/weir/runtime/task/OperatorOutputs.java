@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordContext;
 import dev.weir.api.graph.Port;
+import dev.weir.api.internal.operator.OperatorRuntime;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import java.util.ArrayList;
@@ -11,12 +12,13 @@ import java.util.List;
 import java.util.Objects;
 
 /** Passes the results of one operator to its consumers. */
-public class OperatorOutputs<R> implements RecordContext<R> {
+public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> {
   final RecordPosition position;
   final FailureLatch latch;
   final TaskMeter meter;
   final Operator<Object> mainConsumer;
   boolean isInPrefetch;
+  private final int sourceRank;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
@@ -24,6 +26,7 @@ public class OperatorOutputs<R> implements RecordContext<R> {
     position = chain.getPosition();
     latch = chain.getLatch();
     meter = chain.getMeter();
+    sourceRank = chain.computeSourceRank();
     mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
     for (OutputTag<?> tag : tags)
@@ -81,6 +84,21 @@ public class OperatorOutputs<R> implements RecordContext<R> {
       latch.recordFailure(thrown);
       throw thrown;
     }
+  }
+
+  @Override
+  public final int getSourceRank() {
+    return sourceRank;
+  }
+
+  @Override
+  public final void emitDerivedRecord(R record, long watermark) {
+    int inputPartition = position.partition;
+    long inputOffset = position.offset;
+    long inputWatermark = position.watermark;
+    position.moveTo(RecordPosition.NONE, RecordPosition.NONE, watermark);
+    emitRecord(record);
+    position.moveTo(inputPartition, inputOffset, inputWatermark);
   }
 
   /** Makes {@code thrown} fail the task, even if its caller catches it. */

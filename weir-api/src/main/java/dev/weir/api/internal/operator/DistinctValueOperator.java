@@ -1,0 +1,57 @@
+package dev.weir.api.internal.operator;
+
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.Pane;
+import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.ValueState;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores, for one value of one key, a bit for each filter that a record with that value has passed.
+ * It emits an increment of a count when the count's bit is first set.
+ */
+public final class DistinctValueOperator<K, V, A>
+    implements KeyedFunction<
+        KeyAndValue<K, V>,
+        Pane<KeyAndValue<K, V>, Long>,
+        Pane<K, CountingAggregate.Accumulator<A>>> {
+  private final @Nullable ToLongFunction<? super K> endSelector;
+  private final CountingAggregate<?, A> aggregate;
+  private final int firstCountIndex;
+  private final ValueState<Long> maskState;
+
+  public DistinctValueOperator(
+      StateRegistry registry,
+      @Nullable ToLongFunction<? super K> endSelector,
+      CountingAggregate<?, A> aggregate,
+      int firstCountIndex) {
+    this.endSelector = endSelector;
+    this.aggregate = aggregate;
+    this.firstCountIndex = firstCountIndex;
+    maskState = registry.declareValueState("filters", Codecs.LONG);
+  }
+
+  @Override
+  public void processRecord(
+      Pane<KeyAndValue<K, V>, Long> pane,
+      KeyedContext<KeyAndValue<K, V>, Pane<K, CountingAggregate.Accumulator<A>>> context) {
+    long storedMask = maskState.getValueOrDefault(0L);
+    long addedMask = pane.getAccumulator() & ~storedMask;
+    if (addedMask == 0) return;
+    maskState.setValue(storedMask | addedMask);
+    K key = context.getKey().key();
+    if (storedMask == 0 && endSelector != null) context.registerTimer(endSelector.applyAsLong(key));
+    context.emitRecord(
+        Pane.createUntimed(key, aggregate.createIncrement(firstCountIndex, addedMask)));
+  }
+
+  @Override
+  public void processTimer(
+      long timestamp,
+      KeyedContext<KeyAndValue<K, V>, Pane<K, CountingAggregate.Accumulator<A>>> context) {
+    maskState.clearValue();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.weir.api.internal.operator;
+
+import dev.weir.api.codec.BinaryInput;
+import dev.weir.api.codec.BinaryOutput;
+import dev.weir.api.state.KeyEncoding;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sort key of a record in a {@link RecordBuffer}. All components after {@code time} are
+ * unsigned, and 0 where they do not apply.
+ *
+ * @param index numbers the records whose other components are equal, in the order of their arrival
+ */
+record EntryKey(long time, long source, long partition, long offset, long hash, long index) {
+  /** Writes each unsigned component as its byte count and its big-endian bytes. */
+  static final KeyEncoding<EntryKey> ENCODING =
+      new KeyEncoding<>() {
+        @Override
+        public void writeKey(EntryKey key, BinaryOutput output) {
+          KeyEncoding.LONG.writeKey(key.time, output);
+          writeUnsigned(key.source, output);
+          writeUnsigned(key.partition, output);
+          writeUnsigned(key.offset, output);
+          writeUnsigned(key.hash, output);
+          writeUnsigned(key.index, output);
+        }
+
+        @Override
+        public EntryKey readKey(BinaryInput input) {
+          return new EntryKey(
+              KeyEncoding.LONG.readKey(input),
+              readUnsigned(input),
+              readUnsigned(input),
+              readUnsigned(input),
+              readUnsigned(input),
+              readUnsigned(input));
+        }
+
+        @Override
+        public String getSchema() {
+          return "time-and-position";
+        }
+      };
+
+  /** Returns the lowest key of {@code time}. */
+  static EntryKey createFirst(long time) {
+    return new EntryKey(time, 0, 0, 0, 0, 0);
+  }
+
+  /** Returns the lowest key after all of {@code time}, or null if there is none. */
+  static @Nullable EntryKey createAfter(long time) {
+    return time == Long.MAX_VALUE ? null : createFirst(time + 1);
+  }
+
+  EntryKey withIndex(long newIndex) {
+    return new EntryKey(time, source, partition, offset, hash, newIndex);
+  }
+
+  private static void writeUnsigned(long value, BinaryOutput output) {
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value) / Byte.SIZE;
+    output.writeByte(byteCount);
+    for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE)
+      output.writeByte((int) (value >>> shift));
+  }
+
+  private static long readUnsigned(BinaryInput input) {
+    long value = 0;
+    for (int byteCount = input.readByte(); byteCount > 0; byteCount--)
+      value = (value << Byte.SIZE) | Byte.toUnsignedLong(input.readByte());
+    return value;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.weir.api.internal.operator;
+
+import org.jspecify.annotations.Nullable;
+
+/** What all joins share. {@code joiner} gets null only opposite an outer side. */
+public record JoinDefinition<A, B, R>(
+    TimedInput<A> left,
+    TimedInput<B> right,
+    boolean isLeftOuter,
+    boolean isRightOuter,
+    Joiner<A, B, R> joiner) {
+  /** Builds the result of a pair, or of an unmatched record. */
+  public interface Joiner<A, B, R> {
+    R createResult(@Nullable A left, @Nullable B right);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.weir.api.internal.operator;
+
+import dev.weir.api.RecordContext;
+
+/** What the built-in operators need from their task. Each {@link RecordContext} implements it. */
+public interface OperatorRuntime<R> {
+  /** The source rank in a task that runs a keyed function. */
+  int NO_SOURCE = -1;
+
+  @SuppressWarnings("unchecked") // A context has one output type.
+  static <R> OperatorRuntime<R> fromContext(RecordContext<R> context) {
+    return (OperatorRuntime<R>) context;
+  }
+
+  /** Returns the index of the task's source among the job's sources, sorted by name. */
+  int getSourceRank();
+
+  /**
+   * Emits a record that derives from several input records, so that it must not inherit the
+   * position of the one that happened to arrive last. It has no partition and no offset.
+   *
+   * @param watermark at least the watermark of the current record
+   */
+  void emitDerivedRecord(R record, long watermark);
+}
