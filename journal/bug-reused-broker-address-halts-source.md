@@ -6,6 +6,6 @@
 
 **Cause.** That of [the same fault in the sink](bug-reused-broker-address-redirects-sink.md).
 
-**Open.** Untried: the same fix.
+**Fix.** The same. The source expects the cluster id of its saved positions.
 
-**Test.** The expected failure `kafka/reused-broker-address-halts-source`.
+**Test.** `kafka/reused-broker-address-halts-source`.

@@ -4,8 +4,8 @@
 
 **How it showed.** The sink wrote two records to the other cluster's transaction log, but no rows, and halted. 6e56040 waits.
 
-**Cause.** `BrokerClient` asks remembered addresses, and accepts an answer with any cluster id.
+**Cause.** `BrokerClient` asked remembered addresses, and accepted an answer with any cluster id.
 
-**Open.** Untried: forgetting a discovered address that answers with another cluster id.
+**Fix.** [A pinned cluster id](managed-kafka.md#one-view-of-a-cluster), which each connection must report before it carries a request.
 
-**Test.** The expected failure `kafka/reused-broker-address-redirects-sink`.
+**Tests.** `kafka/reused-broker-address-redirects-sink`, `ClusterViewTest`.

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka;
 
+import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,9 +43,13 @@ public final class AnyBrokerRequest<R extends AbstractResponse> {
    * Returns the first response, or null if the network must be polled further.
    *
    * @throws IOException if every broker has failed, or has made no progress within the timeout
+   * @throws JobHaltedException if a bootstrap server refuses the client, or if every broker refuses
+   *     it or belongs to another cluster. A discovered address alone halts nothing, because another
+   *     cluster may have taken it.
    */
   public @Nullable R pollResponse() throws IOException {
     List<String> failures = new ArrayList<>();
+    List<JobHaltedException> refusals = new ArrayList<>();
     for (int index = 0; index < attempts.size(); index++) {
       if (attempts.get(index).isDone()) {
         try {
@@ -53,9 +58,16 @@ public final class AnyBrokerRequest<R extends AbstractResponse> {
           return response;
         } catch (IOException exception) {
           failures.add(String.valueOf(exception.getMessage()));
+          if (exception instanceof ForeignClusterException foreign)
+            refusals.add(foreign.createHalt(client.getLocation()));
+        } catch (JobHaltedException refusal) {
+          if (client.getLocation().isBootstrapServer(brokers.get(index))) throw refusal;
+          failures.add(String.valueOf(refusal.getMessage()));
+          refusals.add(refusal);
         }
       }
     }
+    if (!refusals.isEmpty() && refusals.size() == brokers.size()) throw refusals.getFirst();
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     boolean canTryMore = attempts.size() < brokers.size() && nowMillis < deadlineMillis;
     // An attempt outlasts the deadline only while it makes progress.

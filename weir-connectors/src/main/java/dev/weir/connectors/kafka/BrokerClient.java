@@ -43,7 +43,8 @@ import org.slf4j.helpers.NOPLogger;
  *
  * <p>Invariants: there is one connection for each broker address, and requests to it are sent in
  * call order. When one of them fails or times out, all later ones for that address fail too.
- * Nothing is ever sent twice, and there is no backoff: retries are the caller's.
+ * Nothing is ever sent twice, and there is no backoff: retries are the caller's. A connection
+ * carries only metadata requests until one of them has returned the expected cluster id.
  */
 public final class BrokerClient implements AutoCloseable {
   /** The most requests that a broker deduplicates for an idempotent producer. */
@@ -65,6 +66,9 @@ public final class BrokerClient implements AutoCloseable {
     final ArrayDeque<PendingResponse<?>> sentRequests = new ArrayDeque<>();
     final SendQueueMonitor sendQueue = new SendQueueMonitor();
     boolean wasOpened;
+
+    /** The {@link #countConnections} at which the cluster id was last found right, or -1. */
+    long verifiedConnectionCount = -1;
 
     /** How much of an incomplete response had arrived at the last poll. */
     int receivedByteCount;
@@ -102,6 +106,7 @@ public final class BrokerClient implements AutoCloseable {
   private final List<ByteBuffer> receiveBuffers = new ArrayList<>();
   private List<Node> knownBrokers = List.of();
   private @Nullable Node preferredBroker;
+  private @Nullable String savedClusterId;
   private long lastPollMillis;
   private long completionCount;
   private volatile long queuedByteCount;
@@ -318,6 +323,11 @@ public final class BrokerClient implements AutoCloseable {
     knownBrokers = brokers;
   }
 
+  /** Makes this client expect {@code clusterId} in place of the id in its {@link ClusterView}. */
+  public void expectClusterId(String clusterId) {
+    savedClusterId = clusterId;
+  }
+
   /** Makes the current or the next {@link #pollNetwork} return at once. Thread-safe. */
   public void wakeUp() {
     networkClient.wakeup();
@@ -358,7 +368,7 @@ public final class BrokerClient implements AutoCloseable {
       Node broker = new Node(-1, server.getHostString(), server.getPort());
       brokersByAddress.putIfAbsent(formatAddress(broker), broker);
     }
-    for (Node broker : Objects.requireNonNull(location.discoveredBrokers().get())) {
+    for (Node broker : location.cluster().listBrokers()) {
       brokersByAddress.putIfAbsent(formatAddress(broker), broker);
     }
     return List.copyOf(brokersByAddress.values());
@@ -374,16 +384,13 @@ public final class BrokerClient implements AutoCloseable {
     preferredBroker = broker;
     if (response instanceof MetadataResponse metadata && !metadata.brokers().isEmpty()) {
       knownBrokers = List.copyOf(metadata.brokers());
-      location.discoveredBrokers().accumulateAndGet(knownBrokers, BrokerClient::mergeBrokers);
+      location.cluster().recordBrokers(getClusterId(metadata), knownBrokers);
     }
   }
 
-  /** A broker that {@code current} omits keeps its last address, because it may be restarting. */
-  private static List<Node> mergeBrokers(List<Node> previous, List<Node> current) {
-    Map<Integer, Node> brokersById = new LinkedHashMap<>();
-    current.forEach(broker -> brokersById.put(broker.id(), broker));
-    previous.forEach(broker -> brokersById.putIfAbsent(broker.id(), broker));
-    return List.copyOf(brokersById.values());
+  /** Returns the empty string for a service that reports no id. */
+  public static String getClusterId(MetadataResponse metadata) {
+    return Objects.requireNonNullElse(metadata.clusterId(), "");
   }
 
   private Connection getConnection(Node broker) {
@@ -463,6 +470,12 @@ public final class BrokerClient implements AutoCloseable {
       if (networkClient.connectionFailed(node))
         connection.earlierRefusal = networkClient.authenticationException(node);
       if (networkClient.ready(node, nowMillis)) {
+        if (pending.request.apiKey() != ApiKeys.METADATA
+            && connection.verifiedConnectionCount != countConnections(node)) {
+          if (!connection.sentRequests.isEmpty()) return remainingMillis;
+          connection.unsentRequests.addFirst(pending.createClusterIdQuery());
+          continue;
+        }
         connection.sentRequests.add(connection.unsentRequests.remove());
         connection.sendQueue.recordRequest(nowMillis, pending.request.apiKey() == ApiKeys.PRODUCE);
         networkClient.send(
@@ -489,6 +502,8 @@ public final class BrokerClient implements AutoCloseable {
     connection.sentRequests.remove(pending);
     if (pending.isDone()) return; // It has expired.
     if (response.hasResponse()) {
+      if (response.responseBody() instanceof MetadataResponse metadata
+          && !verifyClusterId(connection, pending, getClusterId(metadata))) return;
       pending.setResponse(response.responseBody());
       if (TIMELINE.isTraceEnabled()) {
         TIMELINE.trace(
@@ -518,6 +533,24 @@ public final class BrokerClient implements AutoCloseable {
     }
     pending.setFailure(failure);
     failUnsentRequests(connection, failure);
+  }
+
+  /** Returns whether {@code clusterId} is the expected one, and otherwise fails the requests. */
+  private boolean verifyClusterId(
+      Connection connection, PendingResponse<?> pending, String clusterId) {
+    String expectedId =
+        savedClusterId != null ? savedClusterId : location.cluster().pinIfAbsent(clusterId);
+    if (clusterId.equals(expectedId)) {
+      connection.verifiedConnectionCount = countConnections(connection.node);
+      return true;
+    }
+    connection.verifiedConnectionCount = -1;
+    String address = formatAddress(connection.node);
+    location.cluster().forgetForeignAddress(address, clusterId);
+    IOException failure = new ForeignClusterException(address, clusterId, expectedId);
+    pending.setFailure(failure);
+    failUnsentRequests(connection, failure);
+    return false;
   }
 
   private void closeConnection(Connection connection, IOException failure) {

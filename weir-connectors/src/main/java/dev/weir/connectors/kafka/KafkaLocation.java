@@ -4,7 +4,6 @@ import dev.weir.api.ConfigurationException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,12 +14,9 @@ import org.apache.kafka.common.Node;
  *
  * @param servers the unresolved bootstrap addresses
  * @param name the topic of an input, or the topic prefix of an output
- * @param discoveredBrokers each broker that a client of this instance has seen, at its last
- *     address, which its other clients ask if {@code servers} are down. Each source and sink has
- *     its own instance.
+ * @param cluster is shared by the clients of this instance. Each source and sink has its own.
  */
-public record KafkaLocation(
-    List<InetSocketAddress> servers, String name, AtomicReference<List<Node>> discoveredBrokers) {
+public record KafkaLocation(List<InetSocketAddress> servers, String name, ClusterView cluster) {
   public static final int MAX_TOPIC_NAME_LENGTH = 249;
 
   private static final String PREFIX = "kafka://";
@@ -59,7 +55,7 @@ public record KafkaLocation(
       String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
       servers.add(InetSocketAddress.createUnresolved(host, port));
     }
-    return new KafkaLocation(servers, name, new AtomicReference<>(List.of()));
+    return new KafkaLocation(servers, name, new ClusterView());
   }
 
   /** Returns the value for the client property {@code bootstrap.servers}. */
@@ -67,6 +63,11 @@ public record KafkaLocation(
     return servers.stream()
         .map(server -> formatAddress(server.getHostString(), server.getPort()))
         .collect(Collectors.joining(","));
+  }
+
+  /** Returns whether the user has named the address of {@code broker}. */
+  boolean isBootstrapServer(Node broker) {
+    return servers.contains(InetSocketAddress.createUnresolved(broker.host(), broker.port()));
   }
 
   @Override

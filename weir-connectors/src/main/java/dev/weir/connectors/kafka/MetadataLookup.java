@@ -182,9 +182,7 @@ public final class MetadataLookup {
       if (!pending.isDone()) continue;
       pendingByBroker.remove(broker);
       try {
-        MetadataResponse metadata = pending.getResponse();
-        if (Objects.equals(metadata.clusterId(), views.getFirst().metadata().clusterId()))
-          addView(new View(broker, metadata));
+        addView(new View(broker, pending.getResponse()));
       } catch (IOException | JobHaltedException exception) {
         // This broker confirms nothing. A caller that needs it gets the failure from its request.
         failures.add(String.valueOf(exception.getMessage()));

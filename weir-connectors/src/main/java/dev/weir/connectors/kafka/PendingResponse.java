@@ -1,9 +1,12 @@
 package dev.weir.connectors.kafka;
 
 import java.io.IOException;
+import java.util.List;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of one request. It completes once, inside {@link BrokerClient#pollNetwork}. */
@@ -65,6 +68,16 @@ public final class PendingResponse<R extends AbstractResponse> {
   public String toString() {
     return "%s at broker %s"
         .formatted(request.apiKey(), KafkaLocation.formatAddress(broker.host(), broker.port()));
+  }
+
+  /** Returns a request for the broker's cluster id, with the same deadline as this one. */
+  PendingResponse<MetadataResponse> createClusterIdQuery() {
+    return new PendingResponse<>(
+        broker,
+        new MetadataRequest.Builder(List.of(), false),
+        MetadataResponse.class,
+        progressMillis,
+        timeoutMillis);
   }
 
   void restartTimeout(long startMillis) {

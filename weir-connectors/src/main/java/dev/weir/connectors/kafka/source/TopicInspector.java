@@ -92,6 +92,7 @@ final class TopicInspector {
 
   private TopicMetadata describeTopic(List<KafkaPosition> positions, boolean needsAllPartitions)
       throws IOException {
+    expectSavedCluster(positions);
     MetadataLookup lookup = new MetadataLookup(client, List.of(topicName), REQUEST_TIMEOUT);
     MetadataResponse response =
         needsAllPartitions ? lookup.fetchFromBrokerMajority() : lookup.fetchNewest();
@@ -107,6 +108,7 @@ final class TopicInspector {
    * the records that Kafka confirmed before the call.
    */
   TopicMetadata describeConfirmedTopic(List<KafkaPosition> positions) throws IOException {
+    expectSavedCluster(positions);
     long deadlineMillis = Long.MAX_VALUE;
     while (true) {
       MetadataResponse response =
@@ -144,7 +146,14 @@ final class TopicInspector {
     }
     usedEntry = entry;
     client.setKnownBrokers(entry.metadata().brokers());
+    location
+        .cluster()
+        .recordBrokers(entry.metadata().identity().clusterId(), entry.metadata().brokers());
     return entry;
+  }
+
+  private void expectSavedCluster(List<KafkaPosition> positions) {
+    if (!positions.isEmpty()) client.expectClusterId(positions.getFirst().topic().clusterId());
   }
 
   /**
@@ -408,10 +417,10 @@ final class TopicInspector {
     if (response.brokers().isEmpty()) { // A broker that is starting knows no topics either.
       throw new IOException("Kafka at %s has no live broker in its metadata".formatted(location));
     }
-    String clusterId = Objects.requireNonNullElse(response.clusterId(), "");
+    String clusterId = BrokerClient.getClusterId(response);
     for (KafkaPosition position : positions) {
       TopicIdentity saved = position.topic();
-      if (!saved.clusterId().equals(clusterId) || !saved.topicName().equals(topicName)) {
+      if (!saved.topicName().equals(topicName)) {
         throw new JobHaltedException(
             ("The job has read topic %s of Kafka cluster %s, but %s is topic %s of cluster %s;"
                     + " resume the job with its original --input")

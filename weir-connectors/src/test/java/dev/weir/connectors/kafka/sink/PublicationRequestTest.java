@@ -27,7 +27,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.requests.MetadataResponse;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,22 +47,28 @@ class PublicationRequestTest extends TransactionLogFixture {
   @AfterEach
   void resetProxy() {
     proxy.setProduceResponder(null);
+    proxy.setResponseEditor(null);
   }
 
   @Test
-  void newWriterSendsNoMetadataRequestDespiteRefusedVerifications() throws IOException {
+  void newWriterLooksUpNoTopicDespiteRefusedVerifications() throws IOException {
     TestOutput output = createProxiedOutput(createOutput("routes", "direct"));
     try (SinkSession session = output.openSession(1)) {
       SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
       try (ShardWriter writer =
           output.createSink().openWriter(transaction.getSharedHandle().orElseThrow())) {
-        var _ = proxy.takeRequestKeys();
+        List<Integer> topicCounts = new CopyOnWriteArrayList<>();
+        proxy.setResponseEditor(
+            response -> {
+              if (response instanceof MetadataResponse metadata)
+                topicCounts.add(metadata.data().topics().size());
+            });
         AtomicInteger requestCount = new AtomicInteger();
         proxy.setProduceResponder(
             _ -> requestCount.incrementAndGet() <= 4 ? Errors.NOT_ENOUGH_REPLICAS : null);
         output.writeShards(writer, 1, 0, SHARD_COUNT);
         assertThat(requestCount).hasValue(4 + SHARD_COUNT);
-        assertThat(proxy.takeRequestKeys()).doesNotContain(ApiKeys.METADATA);
+        assertThat(topicCounts).containsExactly(0); // The connection's check of the cluster id.
       }
       transaction.commitTransaction();
     }

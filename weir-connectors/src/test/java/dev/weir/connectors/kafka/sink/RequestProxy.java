@@ -64,7 +64,7 @@ public final class RequestProxy implements AutoCloseable {
   private volatile int maxRequestBytes = Integer.MAX_VALUE;
   private volatile int maxResponseBytes = Integer.MAX_VALUE;
   private volatile boolean isDiscardingRequests;
-  private volatile Consumer<AbstractResponse> coordinatorEditor;
+  private volatile Consumer<AbstractResponse> responseEditor;
   private volatile Function<ProduceRequest, Errors> produceResponder;
 
   public RequestProxy() throws IOException {}
@@ -161,7 +161,17 @@ public final class RequestProxy implements AutoCloseable {
 
   /** Lets {@code editor} change each {@code FindCoordinator} response. Null ends that. */
   void setCoordinatorEditor(Consumer<AbstractResponse> editor) {
-    coordinatorEditor = editor;
+    setResponseEditor(
+        editor == null
+            ? null
+            : response -> {
+              if (response.apiKey() == ApiKeys.FIND_COORDINATOR) editor.accept(response);
+            });
+  }
+
+  /** Lets {@code editor} change each response. Null ends that. */
+  void setResponseEditor(Consumer<AbstractResponse> editor) {
+    responseEditor = editor;
   }
 
   /** Sends {@code request} on a new connection and waits for the response. */
@@ -231,10 +241,9 @@ public final class RequestProxy implements AutoCloseable {
   }
 
   private byte[] editResponse(byte[] request, byte[] response) {
-    Consumer<AbstractResponse> editor = coordinatorEditor;
+    Consumer<AbstractResponse> editor = responseEditor;
     if (editor == null) return response;
     RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(request));
-    if (header.apiKey() != ApiKeys.FIND_COORDINATOR) return response;
     AbstractResponse body = AbstractResponse.parseResponse(ByteBuffer.wrap(response), header);
     editor.accept(body);
     return serializeResponse(header, body);
