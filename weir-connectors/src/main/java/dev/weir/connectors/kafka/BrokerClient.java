@@ -43,7 +43,7 @@ import org.slf4j.helpers.NOPLogger;
  *
  * <p>Invariants: there is one connection for each broker address, and requests to it are sent in
  * call order. When one of them fails or times out, all later ones for that address fail too.
- * Nothing is ever sent twice, and there is no backoff: retries are the caller's. A connection
+ * Nothing is ever sent twice, so retries are the caller's. After a refused login, a request waits for its {@link LoginBackoff}. A connection
  * carries only metadata requests until one of them has returned the expected cluster id.
  */
 public final class BrokerClient implements AutoCloseable {
@@ -52,7 +52,6 @@ public final class BrokerClient implements AutoCloseable {
 
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-  private static final long MAX_IDLE_MILLIS = 300_000;
   private static final long STALE_POLL_MILLIS = 100;
   private static final MonotonicTime TIME = MonotonicTime.INSTANCE;
 
@@ -66,6 +65,8 @@ public final class BrokerClient implements AutoCloseable {
     final ArrayDeque<PendingResponse<?>> sentRequests = new ArrayDeque<>();
     final SendQueueMonitor sendQueue = new SendQueueMonitor();
     boolean wasOpened;
+    boolean isInBackoff;
+    long lastResponseMillis;
 
     /** The {@link #countConnections} at which the cluster id was last found right, or -1. */
     long verifiedConnectionCount = -1;
@@ -100,6 +101,8 @@ public final class BrokerClient implements AutoCloseable {
   private final MemoryPool receivePool;
   private final Metrics metrics = new Metrics(TIME);
   private final RenewableChannelBuilder channelBuilder;
+  private final LoginBackoff.Limits backoffLimits;
+  private final long maxIdleMillis;
   private final Selector selector;
   private final NetworkClient networkClient;
   private final Map<String, Connection> connectionsByAddress = new LinkedHashMap<>();
@@ -128,11 +131,13 @@ public final class BrokerClient implements AutoCloseable {
     ConnectionSettings settings =
         config.createClient(location, ConnectionSettings::parseProperties);
     channelBuilder = new RenewableChannelBuilder(location, config, settings);
+    backoffLimits = settings.backoffLimits();
+    maxIdleMillis = settings.maxIdleMillis();
     LogContext logContext = new SilentLogContext();
     selector =
         new Selector(
             MAX_RESPONSE_BYTES,
-            MAX_IDLE_MILLIS,
+            /* connectionMaxIdleMs= */ Selector.NO_IDLE_TIMEOUT_MS,
             metrics,
             TIME,
             "weir",
@@ -271,6 +276,7 @@ public final class BrokerClient implements AutoCloseable {
     }
     long waitMillis = timeoutMillis;
     for (Connection connection : connectionsByAddress.values()) {
+      closeIfIdle(connection);
       waitMillis = Math.min(waitMillis, sendUnsentRequests(connection));
     }
     if (networkClient.hasInFlightRequests()) {
@@ -278,8 +284,10 @@ public final class BrokerClient implements AutoCloseable {
     }
     List<Connection> activeConnections = new ArrayList<>();
     for (Connection connection : connectionsByAddress.values()) {
-      // A throttled connection is not reopened yet, so its state is that of an earlier failure.
-      if (!connection.unsentRequests.isEmpty() && getThrottleMillis(connection.node) == 0) {
+      // A delayed connection is not reopened yet, so its state is that of an earlier failure.
+      if (!connection.unsentRequests.isEmpty()
+          && !connection.isInBackoff
+          && getThrottleMillis(connection.node) == 0) {
         activeConnections.add(connection);
       }
     }
@@ -449,6 +457,16 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
+  /** Replaces the library's limit, which closes one connection in each poll, and after its use. */
+  private void closeIfIdle(Connection connection) {
+    long nowMillis = TIME.milliseconds();
+    if (nowMillis - connection.lastResponseMillis > maxIdleMillis
+        && connection.sentRequests.isEmpty()
+        && connection.verifiedConnectionCount == countConnections(connection.node)
+        && networkClient.isReady(connection.node, nowMillis))
+      networkClient.disconnect(connection.node.idString());
+  }
+
   /** Returns the milliseconds after which {@code connection} must be checked again. */
   private long sendUnsentRequests(Connection connection) {
     Node node = connection.node;
@@ -465,6 +483,13 @@ public final class BrokerClient implements AutoCloseable {
       if (remainingMillis <= 0) {
         closeConnection(connection, createTimeout(node));
         break;
+      }
+      if (!connection.wasOpened || networkClient.connectionFailed(node)) {
+        long backoffMillis =
+            location.cluster().loginBackoff.reserveAttempt(formatAddress(node), nowMillis);
+        connection.isInBackoff = backoffMillis > 0;
+        if (connection.isInBackoff) return Math.min(backoffMillis, remainingMillis);
+        connection.lastResponseMillis = nowMillis;
       }
       connection.wasOpened = true;
       if (networkClient.connectionFailed(node))
@@ -502,6 +527,7 @@ public final class BrokerClient implements AutoCloseable {
     connection.sentRequests.remove(pending);
     if (pending.isDone()) return; // It has expired.
     if (response.hasResponse()) {
+      connection.lastResponseMillis = TIME.milliseconds();
       if (response.responseBody() instanceof MetadataResponse metadata
           && !verifyClusterId(connection, pending, getClusterId(metadata))) return;
       pending.setResponse(response.responseBody());
@@ -541,7 +567,10 @@ public final class BrokerClient implements AutoCloseable {
     String expectedId =
         savedClusterId != null ? savedClusterId : location.cluster().pinIfAbsent(clusterId);
     if (clusterId.equals(expectedId)) {
-      connection.verifiedConnectionCount = countConnections(connection.node);
+      long connectionCount = countConnections(connection.node);
+      if (connection.verifiedConnectionCount != connectionCount)
+        location.cluster().loginBackoff.recordLogin(formatAddress(connection.node));
+      connection.verifiedConnectionCount = connectionCount;
       return true;
     }
     connection.verifiedConnectionCount = -1;
@@ -572,6 +601,10 @@ public final class BrokerClient implements AutoCloseable {
     if (cause == null || cause.equals(connection.earlierRefusal)) {
       return new IOException("the connection to " + formatAddress(node) + " failed");
     }
+    location
+        .cluster()
+        .loginBackoff
+        .recordRefusal(formatAddress(node), backoffLimits, TIME.milliseconds());
     return LoginFailures.translateFailure(
         formatAddress(node), cause, () -> channelBuilder.renewCredentials(node.idString(), cause));
   }

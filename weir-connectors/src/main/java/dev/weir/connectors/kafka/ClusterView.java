@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: every listed broker was named in metadata with the pinned cluster id.
  */
 public final class ClusterView {
+  final LoginBackoff loginBackoff = new LoginBackoff();
   private @Nullable String pinnedClusterId;
   private List<Node> brokers = List.of();
 

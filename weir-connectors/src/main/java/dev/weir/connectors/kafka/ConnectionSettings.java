@@ -17,19 +17,44 @@ record ConnectionSettings(
     ChannelBuilder channelBuilder,
     String clientId,
     int sendBufferBytes,
-    int receiveBufferBytes) {
+    int receiveBufferBytes,
+    LoginBackoff.Limits backoffLimits,
+    long maxIdleMillis) {
   private static final String SECURITY_PROTOCOL = "security.protocol";
+
+  /** Azure's load balancer drops a connection without notice after 240 s. */
+  private static final long DEFAULT_MAX_IDLE_MILLIS = 180_000;
+
+  /** A connection must outlast the check of its cluster id. */
+  private static final long MIN_IDLE_MILLIS = 1_000;
 
   static ConnectionSettings parseProperties(Map<String, Object> properties) {
     String clientId = String.valueOf(properties.get("client.id")).strip();
     int sendBufferBytes = parseBufferSize(properties, "send.buffer.bytes");
     int receiveBufferBytes = parseBufferSize(properties, "receive.buffer.bytes");
+    LoginBackoff.Limits backoffLimits =
+        new LoginBackoff.Limits(
+            parseMillis(properties, "reconnect.backoff.ms", 50, 0),
+            parseMillis(properties, "reconnect.backoff.max.ms", 1_000, 0));
+    long maxIdleMillis =
+        parseMillis(properties, "connections.max.idle.ms", DEFAULT_MAX_IDLE_MILLIS, -1);
     return new ConnectionSettings(
         new ClientCredentials(properties),
         createChannelBuilder(properties),
         clientId,
         sendBufferBytes,
-        receiveBufferBytes);
+        receiveBufferBytes,
+        backoffLimits,
+        maxIdleMillis < 0 ? Long.MAX_VALUE : Math.max(MIN_IDLE_MILLIS, maxIdleMillis));
+  }
+
+  private static long parseMillis(
+      Map<String, Object> properties, String name, long defaultMillis, long minMillis) {
+    Object millis =
+        ConfigDef.parseType(
+            name, properties.getOrDefault(name, defaultMillis), ConfigDef.Type.LONG);
+    ConfigDef.Range.atLeast(minMillis).ensureValid(name, millis);
+    return (Long) millis;
   }
 
   /** The default leaves the size to the kernel, which tunes it to the link. */

@@ -34,7 +34,9 @@ import dev.weir.connectors.kafka.sink.writer.ProducerTimeoutFactor;
 import dev.weir.connectors.kafka.sink.writer.SharedTransactionWriter;
 import dev.weir.connectors.kafka.sink.writer.TransactionHandle;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,8 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * Publishes each stream to the topic {@code PREFIX.<stream>} and commit records to {@code
@@ -197,13 +201,22 @@ public final class KafkaSink implements Sink {
 
   /**
    * A process's first request takes about a second of CPU, mostly to load classes. Every call
-   * discovers the brokers, because the bootstrap servers may be down at the first write.
+   * discovers the brokers, because the bootstrap servers may be down at the first write. It asks one random broker, because all workers call this at once.
    */
   @Override
   public void warmUpWriter() throws IOException {
     if (!IS_WARMED_UP.getAndSet(true)) EncoderWarmUp.encodeSampleRows(settings.compression());
     try (RetryingClient client = createClient()) {
-      var _ = client.fetchMetadata(List.of(settings.getCommitsTopicName()));
+      List<Node> brokers = new ArrayList<>(settings.location().cluster().listBrokers());
+      Collections.shuffle(brokers);
+      client.getBrokerClient().setKnownBrokers(brokers);
+      var _ =
+          client
+              .getBrokerClient()
+              .executeOnAnyBroker(
+                  new MetadataRequest.Builder(List.of(settings.getCommitsTopicName()), false),
+                  MetadataResponse.class,
+                  RetryingClient.REQUEST_TIMEOUT);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
+import dev.weir.connectors.kafka.ReusableClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class KafkaSource<T> implements Source<T> {
 
   private final KafkaLocation location;
   private final KafkaClientConfig config;
+  private final ReusableClient discoveryClient;
   private final boolean isTable;
   private final boolean isBounded;
   private final boolean readsAddedPartitions;
@@ -67,6 +69,7 @@ public final class KafkaSource<T> implements Source<T> {
       boolean isTable) {
     location = options.getLocation();
     this.config = config;
+    discoveryClient = new ReusableClient(location, config);
     this.isTable = isTable;
     isBounded = !isTable && arguments.getBoolean("bounded");
     readsAddedPartitions = !arguments.getBoolean("bounded");
@@ -101,21 +104,29 @@ public final class KafkaSource<T> implements Source<T> {
   @Override
   public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException {
-    List<KafkaPosition> decodedPositions = decodePositions(savedPositions);
-    try (BrokerClient client = new BrokerClient(location, config)) {
-      TopicInspector inspector = new TopicInspector(client, location);
-      if (savedPositions.isEmpty()) return waitForStartPositions(inspector);
-      TopicMetadata metadata = inspector.refreshTopic(decodedPositions, readsAddedPartitions);
-      if (!isTable) inspector.checkCleanupPolicy();
-      List<PartitionPosition> positions = new ArrayList<>(savedPositions);
-      while (readsAddedPartitions && positions.size() < metadata.partitionCount()) {
-        // Offset 0 rather than the first offset, so that deleted records halt the job.
-        positions.add(
-            KafkaPosition.createUnbounded(metadata.identity(), positions.size(), 0, NO_EPOCH)
-                .encodePosition(false));
+    if (savedPositions.isEmpty()) {
+      try (BrokerClient client = new BrokerClient(location, config)) {
+        return waitForStartPositions(new TopicInspector(client, location));
       }
-      return positions;
     }
+    List<KafkaPosition> decodedPositions = decodePositions(savedPositions);
+    TopicMetadata metadata =
+        discoveryClient.executeCall(
+            client -> {
+              TopicInspector inspector = new TopicInspector(client, location);
+              TopicMetadata current =
+                  inspector.refreshTopic(decodedPositions, readsAddedPartitions);
+              if (!isTable) inspector.checkCleanupPolicy();
+              return current;
+            });
+    List<PartitionPosition> positions = new ArrayList<>(savedPositions);
+    while (readsAddedPartitions && positions.size() < metadata.partitionCount()) {
+      // Offset 0 rather than the first offset, so that deleted records halt the job.
+      positions.add(
+          KafkaPosition.createUnbounded(metadata.identity(), positions.size(), 0, NO_EPOCH)
+              .encodePosition(false));
+    }
+    return positions;
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Decodes a value as text, or as the JSON field {@code text}. The text "bad" is invalid. */
-final class TextFormat implements InputFormat<String> {
+public final class TextFormat implements InputFormat<String> {
   @Override
   public List<String> getFieldNames() {
     return List.of("text");

@@ -1,0 +1,168 @@
+package dev.weir.connectors.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.JobArguments;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.sink.SinkSession;
+import dev.weir.connectors.kafka.BrokerClient;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.source.TextFormat;
+import dev.weir.servers.KafkaCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.SaslAuthenticateResponse;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One broker with SASL, behind a proxy that gives it the responses of managed services. */
+@Timeout(240)
+class ManagedServiceTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String LOGIN_MODULE =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required";
+
+  @TempDir private static Path directory;
+  private static RequestProxy proxy;
+  private static KafkaCluster cluster;
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    proxy = new RequestProxy();
+    cluster =
+        proxy.startBroker(
+            directory.resolve("kafka"),
+            Map.of(
+                "listener.security.protocol.map",
+                "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,PROXIED:SASL_PLAINTEXT",
+                "sasl.enabled.mechanisms",
+                "PLAIN",
+                "listener.name.proxied.plain.sasl.jaas.config",
+                LOGIN_MODULE + " user_weir=\"secret\";"));
+  }
+
+  @AfterAll
+  static void stopBroker() throws IOException {
+    proxy.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void resetProxy() {
+    proxy.setResponseEditor(null);
+  }
+
+  @Test
+  void publishesThroughThrottledLogins() throws IOException {
+    TestOutput output = createOutput("");
+    output.prepareStreams();
+    try (SinkSession session = output.openSession(1)) {
+      AtomicInteger loginCount = throttleLogins(4);
+      output.publishCheckpoint(session, 1);
+      assertThat(loginCount).hasValueGreaterThan(4);
+    }
+    output.assertPublished(1);
+  }
+
+  @Test
+  void opensNoConnectionDuringBackoffOfAnotherClient() throws IOException {
+    KafkaClientConfig config = createConfig("reconnect.backoff.ms=3600000");
+    KafkaLocation location = KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/out");
+    AtomicInteger loginCount = throttleLogins(1);
+    try (BrokerClient first = new BrokerClient(location, config);
+        BrokerClient second = new BrokerClient(location, config)) {
+      assertThatThrownBy(() -> first.fetchMetadata(List.of(), TIMEOUT))
+          .hasMessageContaining("Too many connects");
+      for (BrokerClient client : List.of(first, second))
+        assertThatThrownBy(() -> client.fetchMetadata(List.of(), Duration.ofSeconds(1)))
+            .isInstanceOf(IOException.class);
+    }
+    assertThat(loginCount).hasValue(1);
+  }
+
+  @Test
+  void replacesConnectionThatWasIdleForTooLong() throws Exception {
+    KafkaLocation location = KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/out");
+    AtomicInteger loginCount = throttleLogins(0);
+    try (BrokerClient client =
+        new BrokerClient(location, createConfig("connections.max.idle.ms=1000"))) {
+      client.fetchMetadata(List.of(), TIMEOUT);
+      Thread.sleep(1_100);
+      client.fetchMetadata(List.of(), TIMEOUT);
+    }
+    assertThat(loginCount).hasValue(2);
+  }
+
+  @Test
+  void reusesConnectionForPartitionChecks() throws IOException {
+    TestOutput output = createOutput("");
+    output.prepareStreams();
+    Source<String> source = createSource(output);
+    List<PartitionPosition> positions = source.discoverPartitions(List.of());
+    var _ = proxy.takeRequestKeys();
+    for (int index = 0; index < 5; index++)
+      assertThat(source.discoverPartitions(positions)).isEqualTo(positions);
+    assertThat(Collections.frequency(proxy.takeRequestKeys(), ApiKeys.SASL_HANDSHAKE)).isOne();
+  }
+
+  /** Refuses the next {@code refusalCount} logins as Amazon MSK does, and counts all logins. */
+  private static AtomicInteger throttleLogins(int refusalCount) {
+    AtomicInteger loginCount = new AtomicInteger();
+    proxy.setResponseEditor(
+        response -> {
+          if (response instanceof SaslAuthenticateResponse login
+              && loginCount.incrementAndGet() <= refusalCount) {
+            login
+                .data()
+                .setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
+                .setErrorMessage("[0f]: Too many connects");
+          }
+        });
+    return loginCount;
+  }
+
+  /** Returns a source that reads the rows of {@code output}. */
+  private static Source<String> createSource(TestOutput output) {
+    return new KafkaConnectorFactory()
+        .createSource(
+            "kafka://%s/%s.rows".formatted(proxy.getAddress(), output.prefix),
+            new TextFormat(),
+            new JobArguments(output.flags));
+  }
+
+  private static KafkaClientConfig createConfig(String property) throws IOException {
+    return KafkaClientConfig.createForOutput(new JobArguments(createOutput(property).flags));
+  }
+
+  private static TestOutput createOutput(String property) throws IOException {
+    TestOutput output = new TestOutput(proxy.getAddress(), cluster.getBootstrapServers(), "direct");
+    Path file =
+        Files.writeString(
+            directory.resolve(output.prefix + ".properties"),
+            """
+            security.protocol=SASL_PLAINTEXT
+            sasl.mechanism=PLAIN
+            sasl.jaas.config=%s username="weir" password="secret";
+            %s
+            """
+                .formatted(LOGIN_MODULE, property));
+    output.flags.put("kafka-config", file.toString());
+    return output;
+  }
+}
