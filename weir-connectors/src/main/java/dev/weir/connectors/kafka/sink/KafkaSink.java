@@ -22,6 +22,7 @@ import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.client.TopicSync;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
@@ -85,13 +86,13 @@ public final class KafkaSink implements Sink {
       OutputTopics outputTopics = new OutputTopics(settings.location(), client);
       int brokerCount = client.fetchMetadata(List.of()).brokers().size();
       outputTopics.createMissingTopics(
-          streams, settings.choosePartitionCount(parallelism, brokerCount), settings.isSynced());
+          streams, settings.choosePartitionCount(parallelism, brokerCount), settings.syncMode() != SinkSettings.SyncMode.OFF);
       Map<String, OutputTopic> topics =
           outputTopics.describeTopics(streams, ConfigurationException::new);
       topics.remove(OutputTopics.COMMITS);
       checkNoRowsWithoutCommit(
           new CommitLog(client, settings.getCommitsTopicName()), topics.values());
-      if (settings.isSynced()) outputTopics.enableSync(streams, ConfigurationException::new);
+      var _ = new TopicSync(settings, client, streams).enableSync(ConfigurationException::new);
       Map<String, Integer> shardCounts = new LinkedHashMap<>();
       topics.forEach((stream, topic) -> shardCounts.put(stream, topic.partitionCount()));
       return shardCounts;
@@ -127,11 +128,12 @@ public final class KafkaSink implements Sink {
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
       List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topics);
+      SinkSettings current = new TopicSync(settings, client, streams).readSyncMode();
       OutputState state =
           new OutputInspector(
                   client, new CommitLog(client, settings.getCommitsTopicName()), rowPartitions)
               .readState(
-                  jobId, settings, new RowLossDetector(client, rowPartitions, settings.isSynced()));
+                  jobId, current, new RowLossDetector(client, rowPartitions, current.isSynced()));
       state.checkComplete();
       return state.lastCommit().map(CommitEntry::commit);
     }

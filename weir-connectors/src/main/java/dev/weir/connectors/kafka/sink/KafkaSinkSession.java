@@ -15,6 +15,7 @@ import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.client.TopicSync;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitFields;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
@@ -115,21 +116,21 @@ final class KafkaSinkSession implements SinkSession {
   }
 
   static KafkaSinkSession openSession(
-      SinkSettings settings,
+      SinkSettings flags,
       BatchSizeLimit sizeLimit,
       ProducerTimeoutFactor timeoutFactor,
       TransactionTimeoutGuard timeoutGuard,
       SessionContext context)
       throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
-    RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig());
+    RetryingClient client = new RetryingClient(flags.location(), flags.clientConfig());
     TransactionalWriter writer = null;
     try {
-      OutputTopics outputTopics = new OutputTopics(settings.location(), client);
       Map<String, OutputTopic> topics =
-          outputTopics.describeTopics(context.getStreams(), JobHaltedException::new);
-      if (settings.isSynced())
-        outputTopics.enableSync(context.getStreams(), JobHaltedException::new);
+          new OutputTopics(flags.location(), client)
+              .describeTopics(context.getStreams(), JobHaltedException::new);
+      SinkSettings settings =
+          new TopicSync(flags, client, context.getStreams()).enableSync(JobHaltedException::new);
       TransactionCoordinatorClient coordinator =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();

@@ -30,6 +30,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** One broker with SASL, behind a proxy that gives it the responses of managed services. */
 @Timeout(240)
@@ -119,6 +123,32 @@ class ManagedServiceTest {
     for (int index = 0; index < 5; index++)
       assertThat(source.discoverPartitions(positions)).isEqualTo(positions);
     assertThat(Collections.frequency(proxy.takeRequestKeys(), ApiKeys.SASL_HANDSHAKE)).isOne();
+  }
+
+  @ParameterizedTest(name = "isReadOnly={0}")
+  @ValueSource(booleans = {true, false})
+  void reliesOnReplicationIfFlushSettingIsReadOnlyOrIgnored(boolean isReadOnly) throws IOException {
+    proxy.setResponseEditor(
+        response -> {
+          if (response instanceof MetadataResponse metadata) {
+            for (var topic : metadata.data().topics())
+              topic.partitions().forEach(partition -> partition.setReplicaNodes(List.of(0, 1, 2)));
+          } else if (response instanceof DescribeConfigsResponse configs) {
+            for (var entry :
+                configs.data().results().stream().flatMap(r -> r.configs().stream()).toList()) {
+              if (entry.name().equals("flush.messages")) entry.setValue("9").setReadOnly(isReadOnly);
+              if (entry.name().equals("min.insync.replicas")) entry.setValue("2");
+            }
+          }
+        });
+    TestOutput output = createOutput("");
+    var _ = proxy.takeRequestKeys();
+    output.prepareStreams();
+    output.publishInNewSession(1);
+    assertThat(proxy.takeRequestKeys().contains(ApiKeys.INCREMENTAL_ALTER_CONFIGS))
+        .isNotEqualTo(isReadOnly);
+    output.assertPublished(1);
+    assertThat(output.readTopic("commits").getFirst().value()).contains("\"synced\":false");
   }
 
   /** Refuses the next {@code refusalCount} logins as Amazon MSK does, and counts all logins. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,31 +41,17 @@ import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
 import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Names, creates and checks the topics of one output prefix. */
+/** Names, defines and checks the topics of one output prefix. */
 public final class OutputTopics {
   /** The topic of commit records is named and addressed like a stream with this name. */
   public static final String COMMITS = "commits";
 
-  /**
-   * With the broker's timestamps, neither a worker's clock nor the age of staged output affects
-   * retention or timestamp validation.
-   */
-  private static final Map<String, String> CREATION_CONFIG =
-      Map.of(
-          TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime",
-          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false",
-          TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
-
-  /**
-   * Brokers sync each batch and marker before they confirm it. Otherwise a power loss can take
-   * published rows together with the evidence of them.
-   */
-  private static final Map<String, String> SYNC_CONFIG =
-      Map.of(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
-
   /** Keeps every commit record. */
   private static final Map<String, String> COMMITS_CONFIG =
       Map.of(TopicConfig.RETENTION_MS_CONFIG, "-1", TopicConfig.RETENTION_BYTES_CONFIG, "-1");
+
+  /** The settings of a topic, and those of them that the service does not let a client change. */
+  record TopicSettings(Map<String, String> values, Set<String> readOnlyKeys) {}
 
   private final KafkaLocation location;
   private final RetryingClient client;
@@ -105,114 +92,18 @@ public final class OutputTopics {
 
   /** Creates the topics that do not exist, with the broker's default replication. */
   public void createMissingTopics(
-      List<OutputSchema<?>> streams, int partitionCount, boolean isSynced) throws IOException {
-    List<String> missingNames = findMissingTopics(listStreamNames(streams));
-    if (missingNames.isEmpty()) return;
-    CreateTopicsRequestData request =
-        new CreateTopicsRequestData().setTimeoutMs((int) RetryingClient.REQUEST_TIMEOUT.toMillis());
-    missingNames.forEach(name -> request.topics().add(defineTopic(name, partitionCount)));
-    // A validation reports the broker's defaults, and needs no permission on the cluster.
-    for (CreatableTopicResult defaults :
-        requestCreation(request.duplicate().setValidateOnly(true))) {
-      CreatableTopic topic = request.topics().find(defaults.name());
-      addConfig(topic, chooseDurabilityConfig(defaults));
-      if (isSynced) addConfig(topic, SYNC_CONFIG);
-    }
-    requestCreation(request);
+      List<OutputSchema<?>> streams, int partitionCount, boolean requestsSync) throws IOException {
+    new TopicCreator(client, requestsSync)
+        .createTopics(
+            findMissingTopics(listStreamNames(streams)).stream()
+                .map(name -> defineTopic(name, partitionCount))
+                .toList());
   }
 
-  /**
-   * Staged output is dropped once Kafka has confirmed it, so a confirmation must mean more than one
-   * broker.
-   */
-  private static Map<String, String> chooseDurabilityConfig(CreatableTopicResult defaults) {
-    List<CreatableTopicConfigs> configs = Objects.requireNonNullElse(defaults.configs(), List.of());
-    boolean needsTwoReplicas =
-        configs.stream()
-            .anyMatch(
-                entry ->
-                    entry.name().equals(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG)
-                        && !"1".equals(entry.value()));
-    // With two replicas, a minimum of two would stop the output whenever a broker restarts.
-    if (defaults.replicationFactor() <= 2) return Map.of();
-    return needsTwoReplicas ? Map.of() : Map.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, "2");
-  }
-
-  /**
-   * Sets {@code flush.messages=1} in the topics that lack it, and waits until a broker reports it.
-   *
-   * @param errorFactory creates the exception for a topic whose setting Kafka refuses to change
-   */
-  public void enableSync(
-      List<OutputSchema<?>> streams, Function<String, RuntimeException> errorFactory)
-      throws IOException {
-    List<String> topicNames = getTopicNames(listStreamNames(streams));
-    client.executeWithRetries(
-        "set flush.messages=1 in topics " + topicNames,
-        () -> {
-          Map<String, Map<String, String>> configs = readConfigs(topicNames);
-          configs
-              .values()
-              .removeIf(config -> config.entrySet().containsAll(SYNC_CONFIG.entrySet()));
-          if (configs.isEmpty()) return configs;
-          for (String name : configs.keySet()) requestSync(name, errorFactory);
-          throw new IOException("the brokers have not applied it to " + configs.keySet());
-        });
-  }
-
-  private void requestSync(String topicName, Function<String, RuntimeException> errorFactory)
-      throws IOException {
-    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
-    List<AlterConfigOp> changes =
-        SYNC_CONFIG.entrySet().stream()
-            .map(
-                entry ->
-                    new AlterConfigOp(
-                        new ConfigEntry(entry.getKey(), entry.getValue()),
-                        AlterConfigOp.OpType.SET))
-            .toList();
-    try {
-      var _ =
-          client.executeRequest(
-              findController(),
-              new IncrementalAlterConfigsRequest.Builder(
-                  List.of(topic), Map.of(topic, changes), /* validateOnly= */ false),
-              IncrementalAlterConfigsResponse.class);
-    } catch (PolicyViolationException
-        | InvalidConfigurationException
-        | InvalidRequestException refusal) {
-      throw errorFactory.apply(
-          "Topic %s lacks flush.messages=1, so a power loss of Kafka could lose or repeat rows, and Kafka refuses to set it (%s). Set it, or grant AlterConfigs on the topic. If the service is durable without it, add --kafka-sync off."
-              .formatted(topicName, refusal.getMessage()));
-    }
-  }
-
-  private Node findController() throws IOException {
+  static Node findController(RetryingClient client) throws IOException {
     Node controller = client.fetchMetadata(List.of()).controller();
     if (controller == null) throw new NotControllerException("the cluster has no controller");
     return controller;
-  }
-
-  private Iterable<CreatableTopicResult> requestCreation(CreateTopicsRequestData request)
-      throws IOException {
-    return client.executeWithRetries(
-        "create topics " + request.topics().stream().map(CreatableTopic::name).toList(),
-        () -> {
-          CreateTopicsResponse response =
-              client
-                  .getBrokerClient()
-                  .executeRequest(
-                      findController(),
-                      new CreateTopicsRequest.Builder(request),
-                      CreateTopicsResponse.class,
-                      RetryingClient.REQUEST_TIMEOUT);
-          for (var result : response.data().topics()) {
-            if (result.errorCode() != Errors.TOPIC_ALREADY_EXISTS.code()) {
-              KafkaErrors.checkErrorCode(result.errorCode(), result.errorMessage());
-            }
-          }
-          return response.data().topics();
-        });
   }
 
   /**
@@ -228,12 +119,12 @@ public final class OutputTopics {
     String action = "describe topics " + topicNames;
     Map<String, Integer> partitionCounts =
         client.executeWithRetries(action, () -> readPartitionCounts(topicNames));
-    Map<String, Map<String, String>> configs =
+    Map<String, TopicSettings> configs =
         client.executeWithRetries(action, () -> readConfigs(topicNames));
     Map<String, OutputTopic> topics = new LinkedHashMap<>();
     for (String streamName : streamNames) {
       String name = getTopicName(location, streamName);
-      Map<String, String> config = Objects.requireNonNull(configs.get(name));
+      Map<String, String> config = Objects.requireNonNull(configs.get(name)).values();
       int partitionCount = Objects.requireNonNull(partitionCounts.get(name));
       boolean isRecordKeyUnique =
           streams.stream()
@@ -262,7 +153,7 @@ public final class OutputTopics {
       throws IOException {
     List<String> names = topics.stream().map(OutputTopic::name).toList();
     try (RetryingClient client = new RetryingClient(settings.location(), settings.clientConfig())) {
-      Map<String, Map<String, String>> configs =
+      Map<String, TopicSettings> configs =
           client.executeWithRetries(
               "describe topics " + names,
               () -> {
@@ -274,7 +165,7 @@ public final class OutputTopics {
             describeTopic(
                 topic.name(),
                 topic.partitionCount(),
-                Objects.requireNonNull(configs.get(topic.name())));
+                Objects.requireNonNull(configs.get(topic.name())).values());
         if (!current.equals(topic)) {
           throw new IOException(
               "Topic %s has changed to max.message.bytes=%d or to another compression.type"
@@ -313,22 +204,12 @@ public final class OutputTopics {
         });
   }
 
-  private CreatableTopic defineTopic(String streamName, int partitionCount) {
-    Map<String, String> config = new TreeMap<>(CREATION_CONFIG);
+  private TopicCreator.Definition defineTopic(String streamName, int partitionCount) {
+    Map<String, String> config = new TreeMap<>();
+    config.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
     if (streamName.equals(COMMITS)) config.putAll(COMMITS_CONFIG);
-    CreatableTopic topic =
-        new CreatableTopic()
-            .setName(getTopicName(location, streamName))
-            .setNumPartitions(streamName.equals(COMMITS) ? 1 : partitionCount)
-            .setReplicationFactor(CreateTopicsRequest.NO_REPLICATION_FACTOR);
-    addConfig(topic, config);
-    return topic;
-  }
-
-  private static void addConfig(CreatableTopic topic, Map<String, String> config) {
-    config.forEach(
-        (key, value) ->
-            topic.configs().add(new CreatableTopicConfig().setName(key).setValue(value)));
+    return new TopicCreator.Definition(
+        getTopicName(location, streamName), streamName.equals(COMMITS) ? 1 : partitionCount, config);
   }
 
   private Map<String, Integer> readPartitionCounts(List<String> topicNames) throws IOException {
@@ -341,7 +222,7 @@ public final class OutputTopics {
     return partitionCounts;
   }
 
-  private Map<String, Map<String, String>> readConfigs(List<String> topicNames) throws IOException {
+  Map<String, TopicSettings> readConfigs(List<String> topicNames) throws IOException {
     DescribeConfigsRequestData request = new DescribeConfigsRequestData();
     for (String name : topicNames) {
       request
@@ -360,13 +241,21 @@ public final class OutputTopics {
                 DescribeConfigsResponse.class,
                 RetryingClient.REQUEST_TIMEOUT);
     KafkaErrors.checkResponse(response);
-    Map<String, Map<String, String>> configs = new HashMap<>();
+    Map<String, TopicSettings> configs = new TreeMap<>();
     for (var result : response.data().results()) {
-      Map<String, String> config = new HashMap<>();
-      result.configs().forEach(entry -> config.put(entry.name(), entry.value()));
+      TopicSettings config = new TopicSettings(new HashMap<>(), new HashSet<>());
+      for (var entry : result.configs()) {
+        if (entry.value() != null) config.values().put(entry.name(), entry.value());
+        if (entry.readOnly()) config.readOnlyKeys().add(entry.name());
+      }
       configs.put(result.resourceName(), config);
     }
     return configs;
+  }
+
+  /** Returns the topics of {@code streams} and of the commit records. */
+  List<String> listTopicNames(List<OutputSchema<?>> streams) {
+    return getTopicNames(listStreamNames(streams));
   }
 
   private static List<String> listStreamNames(List<OutputSchema<?>> streams) {

@@ -16,7 +16,7 @@ public record SinkSettings(
     Compression compression,
     Optional<Integer> partitionCount,
     Duration transactionTimeout,
-    boolean isSynced,
+    SyncMode syncMode,
     long acceptedLossCheckpoint,
     long acceptedRepeatCheckpoint) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
@@ -43,6 +43,22 @@ public record SinkSettings(
     PRODUCER
   }
 
+  /** The values of {@code --kafka-sync}; see {@link TopicSync}. */
+  public enum SyncMode {
+    /** Like {@link #ON}, but relies on replication where the service does not permit the setting. */
+    AUTO,
+
+    /** Requires {@code flush.messages=1}. It is no default, because managed services refuse it. */
+    ON,
+
+    /**
+     * Saves the brokers a sync for each batch and marker, but a power loss can then lose or repeat
+     * rows without a halt. Use it only if the service is durable without {@code flush.messages} and
+     * reports no replicas that show it. See journal/bug-K4-lost-marker-then-retention.md.
+     */
+    OFF
+  }
+
   public static SinkSettings parseSettings(
       KafkaLocation location, KafkaClientConfig clientConfig, JobArguments arguments) {
     return new SinkSettings(
@@ -55,17 +71,31 @@ public record SinkSettings(
         // next session aborts an abandoned transaction.
         arguments.getSetting(
             "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
-        // Off saves the brokers a sync for each batch and marker, but a power loss of all replicas
-        // can then lose or repeat rows without a halt. Turn it off only if the service refuses
-        // flush.messages and is durable without it. See
-        // journal/bug-K4-lost-marker-then-retention.md.
-        arguments.getSetting("kafka-sync", "on", SinkSettings::parseSync),
+        arguments.getSetting("kafka-sync", "auto", SinkSettings::parseSyncMode),
         // Off by default, because it continues an incomplete output. It names one checkpoint, so a
         // later loss halts the job again. See journal/fault-suite.md.
         arguments.getSetting("accept-lost-rows", "0", Long::valueOf),
         // Off by default, because consumers may get rows twice. It is for a checkpoint whose
         // evidence retention has deleted. See journal/kafka-publication-rule.md.
         arguments.getSetting("accept-repeated-rows", "0", Long::valueOf));
+  }
+
+  /** Returns whether the brokers sync all topics. It is valid for a result of {@link TopicSync}. */
+  public boolean isSynced() {
+    return syncMode == SyncMode.ON;
+  }
+
+  SinkSettings withSync(boolean isSynced) {
+    return new SinkSettings(
+        location,
+        clientConfig,
+        writerType,
+        compression,
+        partitionCount,
+        transactionTimeout,
+        isSynced ? SyncMode.ON : SyncMode.OFF,
+        acceptedLossCheckpoint,
+        acceptedRepeatCheckpoint);
   }
 
   /** Returns the same id for every job and epoch, so that each session fences all earlier ones. */
@@ -91,11 +121,12 @@ public record SinkSettings(
     return brokerCount * Math.min(maxCount / brokerCount, PARTITIONS_PER_BROKER);
   }
 
-  private static boolean parseSync(String text) {
+  private static SyncMode parseSyncMode(String text) {
     return switch (text) {
-      case "on" -> true;
-      case "off" -> false;
-      default -> throw new IllegalArgumentException("expected on or off");
+      case "auto" -> SyncMode.AUTO;
+      case "on" -> SyncMode.ON;
+      case "off" -> SyncMode.OFF;
+      default -> throw new IllegalArgumentException("expected auto, on or off");
     };
   }
 
