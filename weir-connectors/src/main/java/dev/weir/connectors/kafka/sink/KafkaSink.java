@@ -22,6 +22,7 @@ import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.connectors.kafka.sink.client.SinkSettings;
+import dev.weir.connectors.kafka.sink.client.ServerRequirements;
 import dev.weir.connectors.kafka.sink.client.TopicSync;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
@@ -84,7 +85,9 @@ public final class KafkaSink implements Sink {
       throws IOException {
     try (RetryingClient client = createClient()) {
       OutputTopics outputTopics = new OutputTopics(settings.location(), client);
-      int brokerCount = client.fetchMetadata(List.of()).brokers().size();
+      MetadataResponse cluster = client.fetchMetadata(List.of());
+      ServerRequirements.checkServer(settings, client, cluster);
+      int brokerCount = cluster.brokers().size();
       outputTopics.createMissingTopics(
           streams, settings.choosePartitionCount(parallelism, brokerCount), settings.syncMode() != SinkSettings.SyncMode.OFF);
       Map<String, OutputTopic> topics =

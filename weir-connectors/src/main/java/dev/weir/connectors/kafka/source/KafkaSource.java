@@ -15,6 +15,8 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.kafka.ReusableClient;
+import dev.weir.connectors.kafka.ServerApis;
+import org.apache.kafka.common.protocol.ApiKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +108,7 @@ public final class KafkaSource<T> implements Source<T> {
       throws IOException {
     if (savedPositions.isEmpty()) {
       try (BrokerClient client = new BrokerClient(location, config)) {
+        checkServer(ServerApis.fetchApis(client));
         return waitForStartPositions(new TopicInspector(client, location));
       }
     }
@@ -237,6 +240,16 @@ public final class KafkaSource<T> implements Source<T> {
               .formatted(!isBounded));
     }
     return decodedPositions;
+  }
+
+  private void checkServer(ServerApis apis) {
+    apis.checkVersions(
+        Map.of(ApiKeys.DESCRIBE_CONFIGS, 0),
+        "Weir needs it to rule out that the topic is compacted.");
+    if (readerName.equals(DIRECT_READER)) {
+      apis.checkVersions(
+          Map.of(ApiKeys.FETCH, 13), "Use Apache Kafka 3.1 or later, or add --kafka-reader consumer.");
+    }
   }
 
   private List<PartitionPosition> waitForStartPositions(TopicInspector inspector)

@@ -30,6 +30,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import dev.weir.api.ConfigurationException;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -149,6 +153,71 @@ class ManagedServiceTest {
         .isNotEqualTo(isReadOnly);
     output.assertPublished(1);
     assertThat(output.readTopic("commits").getFirst().value()).contains("\"synced\":false");
+  }
+
+  @Test
+  void refusesOutputWithoutTransactionApis() {
+    proxy.setResponseEditor(
+        response -> {
+          if (response instanceof ApiVersionsResponse versions) {
+            versions.data().apiKeys().remove(versions.apiVersion(ApiKeys.END_TXN.id));
+            versions.apiVersion(ApiKeys.INIT_PRODUCER_ID.id).setMaxVersion((short) 1);
+          }
+        });
+    assertRefused("lacks the Kafka APIs EndTxn, InitProducerId v3.");
+  }
+
+  @Test
+  void refusesOutputOnRedpanda() {
+    proxy.setResponseEditor(
+        response -> {
+          if (response instanceof MetadataResponse metadata)
+            metadata.data().setClusterId("redpanda.1");
+        });
+    assertRefused("is Redpanda");
+  }
+
+  @Test
+  void refusesOutputWhoseTransactionalIdIsDenied() {
+    proxy.setResponseEditor(
+        response -> setCoordinatorError(response, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+    assertRefused("denies access to the transactional id weir-output-");
+  }
+
+  @Test
+  void acceptsOutputWhoseCoordinatorIsUnavailableForNow() throws IOException {
+    proxy.setResponseEditor(
+        response -> setCoordinatorError(response, Errors.COORDINATOR_NOT_AVAILABLE));
+    assertThat(createOutput("").prepareStreams()).containsOnlyKeys("rows");
+  }
+
+  @Test
+  void refusesDirectReaderWithoutFetchByTopicId() throws IOException {
+    TestOutput output = createOutput("");
+    output.prepareStreams();
+    proxy.setResponseEditor(
+        response -> {
+          if (response instanceof ApiVersionsResponse versions)
+            versions.apiVersion(ApiKeys.FETCH.id).setMaxVersion((short) 11);
+        });
+    assertThatThrownBy(() -> createSource(output).discoverPartitions(List.of()))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("Fetch v13", "--kafka-reader consumer");
+    output.flags.put("kafka-reader", "consumer");
+    assertThat(createSource(output).discoverPartitions(List.of())).hasSize(TestOutput.SHARD_COUNT);
+  }
+
+  private static void setCoordinatorError(AbstractResponse response, Errors error) {
+    if (response instanceof FindCoordinatorResponse coordinators)
+      coordinators.data().coordinators().getFirst().setErrorCode(error.code());
+  }
+
+  private static void assertRefused(String cause) {
+    var _ = proxy.takeRequestKeys();
+    assertThatThrownBy(() -> createOutput("").prepareStreams())
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(cause);
+    assertThat(proxy.takeRequestKeys()).doesNotContain(ApiKeys.CREATE_TOPICS);
   }
 
   /** Refuses the next {@code refusalCount} logins as Amazon MSK does, and counts all logins. */

@@ -111,6 +111,20 @@ class TopicPolicyTest {
     assertThat(admin.listTopics().names().get()).noneMatch(name -> name.startsWith("expiring"));
   }
 
+  @Test
+  void refusesClusterThatIsTooSmallForItsTransactionLog(@TempDir Path otherDirectory)
+      throws IOException {
+    try (KafkaCluster small =
+        KafkaCluster.createBuilder(otherDirectory)
+            .addProperties(Map.of("transaction.state.log.replication.factor", "3"))
+            .start()) {
+      String servers = small.getBootstrapServers();
+      assertThatThrownBy(new TestOutput(servers, servers, "direct")::prepareStreams)
+          .isInstanceOf(ConfigurationException.class)
+          .hasMessageContaining("transaction.state.log.replication.factor=3 exceeds its 1 live");
+    }
+  }
+
   private static TestOutput createOutput(String prefix) {
     String servers = cluster.getBootstrapServers();
     return new TestOutput(prefix, servers, servers, "direct");
