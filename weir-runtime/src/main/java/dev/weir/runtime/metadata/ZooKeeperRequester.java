@@ -31,12 +31,19 @@ final class ZooKeeperRequester implements AutoCloseable {
           Code.SESSIONMOVED,
           Code.THROTTLEDOP);
 
+  /**
+   * A name or a load balancer's address can stand for an ensemble, so a new session may reach
+   * another server. A loopback address, such as the embedded server's, is one server.
+   */
+  private static final int SERVERS_BEHIND_ONE_ADDRESS = 3;
+
   /** One attempt of a request, which may make several round trips of at most {@code timeout}. */
   interface Request<T> {
     T sendAttempt(ZooKeeperSession session, Duration timeout) throws KeeperException, IOException;
   }
 
   private final List<String> servers;
+  private final int serverCount;
   private final ZKClientConfig config;
   private final ZooKeeperIdentity identity;
   private int serverIndex;
@@ -51,6 +58,8 @@ final class ZooKeeperRequester implements AutoCloseable {
 
   ZooKeeperRequester(List<String> servers, ZKClientConfig config, ZooKeeperIdentity identity) {
     this.servers = servers;
+    boolean mayBeEnsemble = servers.size() == 1 && !servers.getFirst().startsWith("127.");
+    serverCount = mayBeEnsemble ? SERVERS_BEHIND_ONE_ADDRESS : servers.size();
     this.config = config;
     this.identity = identity;
     serverIndex = ThreadLocalRandom.current().nextInt(servers.size());
@@ -65,7 +74,7 @@ final class ZooKeeperRequester implements AutoCloseable {
       try {
         long startNanos = System.nanoTime();
         T result =
-            request.sendAttempt(session, servers.size() == 1 ? totalTimeout : getFailoverTimeout());
+            request.sendAttempt(session, serverCount == 1 ? totalTimeout : getFailoverTimeout());
         recordReply(Duration.ofNanos(System.nanoTime() - startNanos));
         return result;
       } catch (KeeperException e) {
@@ -132,7 +141,7 @@ final class ZooKeeperRequester implements AutoCloseable {
     session.startClosing();
     // All servers may be slow rather than one hung.
     if (isTimeout
-        && ++timeoutCount % servers.size() == 0
+        && ++timeoutCount % serverCount == 0
         && failoverTimeout.compareTo(MAX_FAILOVER_TIMEOUT) < 0) {
       failoverTimeout = failoverTimeout.multipliedBy(2);
     }

@@ -33,6 +33,7 @@ class SlowZooKeeperTest {
   private final ClusterCredentials credentials = ClusterCredentials.createInMemory();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final List<Socket> silencedSockets = new CopyOnWriteArrayList<>();
   private volatile Duration replyDelay = Duration.ZERO;
   private EmbeddedZooKeeper server;
   private ServerSocket listener;
@@ -80,6 +81,16 @@ class SlowZooKeeperTest {
     assertThat(createMarker("/second") - firstTransactionId).isLessThan(keyCount / 2);
   }
 
+  @Test
+  void leavesSilentServerBehindOneName() throws Exception {
+    try (MetadataStore namedStore =
+        ZooKeeperMetadataStore.openStore("localhost:" + listener.getLocalPort(), credentials)) {
+      assertThat(namedStore.compareAndSet("key", ABSENT, new byte[] {1})).isTrue();
+      silencedSockets.addAll(sockets);
+      assertThat(namedStore.readEntry("key")).isPresent();
+    }
+  }
+
   /** Returns the id of the transaction that created the node. */
   private long createMarker(String path) throws Exception {
     ZooKeeperIdentity identity = new ZooKeeperIdentity(credentials);
@@ -113,7 +124,7 @@ class SlowZooKeeperTest {
       byte[] buffer = new byte[1 << 16];
       for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
         if (isReply) Thread.sleep(replyDelay);
-        target.getOutputStream().write(buffer, 0, count);
+        if (!silencedSockets.contains(target)) target.getOutputStream().write(buffer, 0, count);
       }
       return true;
     }
