@@ -58,6 +58,9 @@ import org.jspecify.annotations.Nullable;
 final class TopicInspector {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
 
+  /** A broker may search tiered storage for 30 s (KIP-1075). */
+  private static final Duration TIME_SEARCH_TIMEOUT = Duration.ofSeconds(35);
+
   /** How long a broker's metadata may lag behind the creation of a topic or partition. */
   private static final long PROPAGATION_TIMEOUT_MILLIS = 2_000;
 
@@ -244,7 +247,7 @@ final class TopicInspector {
               ListOffsetsRequest.Builder.forConsumer(false, isolationLevel)
                   .setTargetTimes(List.of(query)),
               ListOffsetsResponse.class,
-              REQUEST_TIMEOUT);
+              timestamp < 0 ? REQUEST_TIMEOUT : TIME_SEARCH_TIMEOUT);
       for (ListOffsetsPartitionResponse result : response.topics().getFirst().partitions()) {
         checkErrorCode(result.errorCode());
         offsetsByPartition.put(result.partitionIndex(), result.offset());

@@ -30,6 +30,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import dev.weir.api.ConfigurationException;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
@@ -121,7 +124,7 @@ class ManagedServiceTest {
   void reusesConnectionForPartitionChecks() throws IOException {
     TestOutput output = createOutput("");
     output.prepareStreams();
-    Source<String> source = createSource(output);
+    Source<String> source = createSource(output, "");
     List<PartitionPosition> positions = source.discoverPartitions(List.of());
     var _ = proxy.takeRequestKeys();
     for (int index = 0; index < 5; index++)
@@ -200,11 +203,28 @@ class ManagedServiceTest {
           if (response instanceof ApiVersionsResponse versions)
             versions.apiVersion(ApiKeys.FETCH.id).setMaxVersion((short) 11);
         });
-    assertThatThrownBy(() -> createSource(output).discoverPartitions(List.of()))
+    assertThatThrownBy(() -> createSource(output, "").discoverPartitions(List.of()))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("Fetch v13", "--kafka-reader consumer");
     output.flags.put("kafka-reader", "consumer");
-    assertThat(createSource(output).discoverPartitions(List.of())).hasSize(TestOutput.SHARD_COUNT);
+    assertThat(createSource(output, "").discoverPartitions(List.of())).hasSize(TestOutput.SHARD_COUNT);
+  }
+
+  @Test
+  void waitsForSlowTimeSearchInTieredStorage() throws IOException {
+    TestOutput output = createOutput("");
+    output.flags.put("output-partitions", "1");
+    output.prepareStreams();
+    proxy.setResponseEditor(
+        response -> {
+          // Only a search for a time after the last record has no offset.
+          if (response instanceof ListOffsetsResponse offsets
+              && offsets.topics().getFirst().partitions().getFirst().offset() < 0)
+            CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(9, TimeUnit.SECONDS))
+                .join();
+        });
+    assertThat(createSource(output, "?start=2020-01-01T00:00:00Z").discoverPartitions(List.of()))
+        .hasSize(1);
   }
 
   private static void setCoordinatorError(AbstractResponse response, Errors error) {
@@ -237,10 +257,10 @@ class ManagedServiceTest {
   }
 
   /** Returns a source that reads the rows of {@code output}. */
-  private static Source<String> createSource(TestOutput output) {
+  private static Source<String> createSource(TestOutput output, String options) {
     return new KafkaConnectorFactory()
         .createSource(
-            "kafka://%s/%s.rows".formatted(proxy.getAddress(), output.prefix),
+            "kafka://%s/%s.rows%s".formatted(proxy.getAddress(), output.prefix, options),
             new TextFormat(),
             new JobArguments(output.flags));
   }
