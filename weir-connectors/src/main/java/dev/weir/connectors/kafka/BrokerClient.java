@@ -43,8 +43,9 @@ import org.slf4j.helpers.NOPLogger;
  *
  * <p>Invariants: there is one connection for each broker address, and requests to it are sent in
  * call order. When one of them fails or times out, all later ones for that address fail too.
- * Nothing is ever sent twice, so retries are the caller's. After a refused login, a request waits for its {@link LoginBackoff}. A connection
- * carries only metadata requests until one of them has returned the expected cluster id.
+ * Nothing is ever sent twice, so retries are the caller's. After a refused login, a request waits
+ * for its {@link LoginBackoff}. A connection carries only metadata requests until one of them has
+ * returned the expected cluster id.
  */
 public final class BrokerClient implements AutoCloseable {
   /** The most requests that a broker deduplicates for an idempotent producer. */

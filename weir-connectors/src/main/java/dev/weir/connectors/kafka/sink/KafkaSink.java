@@ -21,8 +21,8 @@ import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
-import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.client.ServerRequirements;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.client.TopicSync;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
@@ -89,7 +89,9 @@ public final class KafkaSink implements Sink {
       ServerRequirements.checkServer(settings, client, cluster);
       int brokerCount = cluster.brokers().size();
       outputTopics.createMissingTopics(
-          streams, settings.choosePartitionCount(parallelism, brokerCount), settings.syncMode() != SinkSettings.SyncMode.OFF);
+          streams,
+          settings.choosePartitionCount(parallelism, brokerCount),
+          settings.syncMode() != SinkSettings.SyncMode.OFF);
       Map<String, OutputTopic> topics =
           outputTopics.describeTopics(streams, ConfigurationException::new);
       topics.remove(OutputTopics.COMMITS);
@@ -206,7 +208,8 @@ public final class KafkaSink implements Sink {
 
   /**
    * A process's first request takes about a second of CPU, mostly to load classes. Every call
-   * discovers the brokers, because the bootstrap servers may be down at the first write. It asks one random broker, because all workers call this at once.
+   * discovers the brokers, because the bootstrap servers may be down at the first write. It asks
+   * one random broker, because all workers call this at once.
    */
   @Override
   public void warmUpWriter() throws IOException {

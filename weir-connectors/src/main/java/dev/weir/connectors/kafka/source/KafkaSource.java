@@ -16,7 +16,6 @@ import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.kafka.ReusableClient;
 import dev.weir.connectors.kafka.ServerApis;
-import org.apache.kafka.common.protocol.ApiKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -248,7 +248,8 @@ public final class KafkaSource<T> implements Source<T> {
         "Weir needs it to rule out that the topic is compacted.");
     if (readerName.equals(DIRECT_READER)) {
       apis.checkVersions(
-          Map.of(ApiKeys.FETCH, 13), "Use Apache Kafka 3.1 or later, or add --kafka-reader consumer.");
+          Map.of(ApiKeys.FETCH, 13),
+          "Use Apache Kafka 3.1 or later, or add --kafka-reader consumer.");
     }
   }
 

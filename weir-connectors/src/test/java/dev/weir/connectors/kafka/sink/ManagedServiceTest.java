@@ -3,10 +3,11 @@ package dev.weir.connectors.kafka.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.sink.SinkSession;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
-import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
@@ -20,9 +21,17 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.SaslAuthenticateResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -30,17 +39,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.requests.ListOffsetsResponse;
-import dev.weir.api.ConfigurationException;
-import org.apache.kafka.common.requests.AbstractResponse;
-import org.apache.kafka.common.requests.ApiVersionsResponse;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** One broker with SASL, behind a proxy that gives it the responses of managed services. */
 @Timeout(240)
@@ -143,7 +143,8 @@ class ManagedServiceTest {
           } else if (response instanceof DescribeConfigsResponse configs) {
             for (var entry :
                 configs.data().results().stream().flatMap(r -> r.configs().stream()).toList()) {
-              if (entry.name().equals("flush.messages")) entry.setValue("9").setReadOnly(isReadOnly);
+              if (entry.name().equals("flush.messages"))
+                entry.setValue("9").setReadOnly(isReadOnly);
               if (entry.name().equals("min.insync.replicas")) entry.setValue("2");
             }
           }
@@ -207,7 +208,8 @@ class ManagedServiceTest {
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("Fetch v13", "--kafka-reader consumer");
     output.flags.put("kafka-reader", "consumer");
-    assertThat(createSource(output, "").discoverPartitions(List.of())).hasSize(TestOutput.SHARD_COUNT);
+    assertThat(createSource(output, "").discoverPartitions(List.of()))
+        .hasSize(TestOutput.SHARD_COUNT);
   }
 
   @Test
@@ -220,7 +222,8 @@ class ManagedServiceTest {
           // Only a search for a time after the last record has no offset.
           if (response instanceof ListOffsetsResponse offsets
               && offsets.topics().getFirst().partitions().getFirst().offset() < 0)
-            CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(9, TimeUnit.SECONDS))
+            CompletableFuture.runAsync(
+                    () -> {}, CompletableFuture.delayedExecutor(9, TimeUnit.SECONDS))
                 .join();
         });
     assertThat(createSource(output, "?start=2020-01-01T00:00:00Z").discoverPartitions(List.of()))

@@ -45,7 +45,9 @@ public record SinkSettings(
 
   /** The values of {@code --kafka-sync}; see {@link TopicSync}. */
   public enum SyncMode {
-    /** Like {@link #ON}, but relies on replication where the service does not permit the setting. */
+    /**
+     * Like {@link #ON}, but relies on replication where the service does not permit the setting.
+     */
     AUTO,
 
     /** Requires {@code flush.messages=1}. It is no default, because managed services refuse it. */
