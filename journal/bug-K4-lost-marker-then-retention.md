@@ -7,7 +7,7 @@
 **Cause.** Weir synced only the topics that it created with one or two replicas. After retention, no log has evidence of such a loss.
 
 **Fix.** All output topics get `flush.messages=1`: at their creation, and otherwise at each submission and recovery. If Kafka refuses the change, the job is refused or halts, with the setting to make.
-Refusing every unsynced topic would have stopped each existing job with three replicas. `--kafka-sync off` is for services that forbid the setting.
+Refusing every unsynced topic would have stopped each existing job with three replicas. Where a service forbids the setting, Weir [relies on replication](managed-kafka.md#refused-topic-settings).
 
 The original reproduction truncates a marker whether or not the broker has synced it, which a power loss does not. An adapted copy truncates only what lies beyond the broker's recovery point.
 
