@@ -40,6 +40,7 @@ public final class Pipeline {
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
   private final Set<String> untimedSourceNames = new HashSet<>();
+  private final Set<String> untimedFunctionNames = new HashSet<>();
   private final Set<String> readNames = new HashSet<>();
 
   /**
@@ -69,6 +70,20 @@ public final class Pipeline {
   public <T> SourceStream<T> readSource(String name, Source<T> source, EventTime<T> eventTime) {
     return new SourceStream<>(
         this, addNode(new SourceNode<>(name, source, eventTime, /* isTable= */ false)));
+  }
+
+  /**
+   * Adds a change stream without event time, usually of {@link Connectors#createTableSource}. All
+   * changes of a key must be in one partition, or the job halts.
+   */
+  public <K, V> SourceChangeStream<K, V> readChanges(
+      String name, Source<TableChange<K, V>> source, Class<K> keyType, Class<V> rowType) {
+    int nodeIndex =
+        addNode(
+            new SourceNode<>(
+                name, source, createEmptyEventTime(), /* isTable= */ false, /* hasChanges= */ true));
+    untimedSourceNames.add(name);
+    return new SourceChangeStream<>(name, new SourceStream<>(this, nodeIndex), keyType, rowType);
   }
 
   /** Adds a keyed table with the codecs of {@link Codecs#forClass}. */
@@ -167,6 +182,8 @@ public final class Pipeline {
       SortedSet<String> names = new TreeSet<>();
       if (node instanceof SourceNode<?> source && !source.isTable()) names.add(node.name());
       node.inputs().forEach(port -> names.addAll(sourceNamesByNode.get(port.nodeIndex())));
+      if (node instanceof KeyedNode<?, ?, ?> && untimedFunctionNames.contains(node.name()))
+        names.clear();
       sourceNamesByNode.add(names);
       Optional<String> untimedName =
           names.stream().filter(untimedSourceNames::contains).findFirst();
@@ -194,6 +211,11 @@ public final class Pipeline {
     }
     nodes.add(node);
     return nodes.size() - 1;
+  }
+
+  /** Declares that neither the function {@code name} nor any later one has timers. */
+  void ignoreEventTime(String name) {
+    untimedFunctionNames.add(name);
   }
 
   void addReadName(String name) {

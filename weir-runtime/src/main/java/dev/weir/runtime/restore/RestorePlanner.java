@@ -66,6 +66,7 @@ public final class RestorePlanner {
       if (isState && function != null) function.dropState(parts[1]);
     }
     if (saved != null) {
+      ChangeStreamUpgrade.checkVersion(saved, spec, functions);
       checkFunctions(saved);
       checkSources(saved);
     }

@@ -8,6 +8,7 @@ import dev.weir.runtime.read.KeyParser;
 import dev.weir.runtime.read.StateJson;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
+import dev.weir.runtime.restore.ChangeStreamUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,6 +25,10 @@ public record KeyErasure(int stage, byte[] key) {
       if (!(plan.getStageNode(stage) instanceof KeyedNode<?, ?, ?> function)) continue;
       functionNames.add(function.name());
       if (!function.name().equals(erasure.function())) continue;
+      if (ChangeStreamUpgrade.isChangeFunction(function))
+        throw new ConfigurationException(
+            "The function %s belongs to a change stream, whose state follows its input. Delete the row in that input instead."
+                .formatted(function.name()));
       checkDeletes(plan.listDownstreamOutputs(function.name()));
       return new KeyErasure(stage, encodeKey(erasure.key(), function));
     }

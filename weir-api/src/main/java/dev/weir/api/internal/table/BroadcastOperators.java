@@ -73,13 +73,13 @@ public final class BroadcastOperators {
         false);
   }
 
-  private static void writeHistory(RereadHistory history, BinaryOutput output) {
+  static void writeHistory(RereadHistory history, BinaryOutput output) {
     output.writeVarLong(history.countRereads());
     history.startOffsets().forEach(output::writeVarLong);
     output.writeVarLong(history.lastGapOffset() + 1);
   }
 
-  private static RereadHistory readHistory(BinaryInput input) {
+  static RereadHistory readHistory(BinaryInput input) {
     List<Long> startOffsets = new ArrayList<>();
     for (long count = input.readVarLong(); count > 0; count--)
       startOffsets.add(input.readVarLong());

@@ -56,6 +56,12 @@ public final class TableFormats {
     return new FieldFormat<>(names, rowNames.size(), keyType, rowFormat);
   }
 
+  /** Returns a format that reads a key from the field {@code keyField}. */
+  public static <K> InputFormat<K> createKeyFormat(String keyField, Class<K> keyType) {
+    checkKeyType(keyType);
+    return new KeyFormat<>(keyField, keyType);
+  }
+
   private static void checkKeyType(Class<?> keyType) {
     if (keyType != Long.class && keyType != String.class) {
       throw new ConfigurationException(
@@ -87,7 +93,7 @@ public final class TableFormats {
     @Override
     public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
       K key =
-          isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>(keyType));
+          isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>("key", keyType));
       return message.hasValue()
           ? new TableChange<>(key, checkRecord(message.getValue()))
           : TableChange.createDeletion(key);
@@ -99,10 +105,10 @@ public final class TableFormats {
   }
 
   /** An Avro key that is no record fills a format of one field. */
-  private record KeyFormat<K>(Class<K> keyType) implements InputFormat<K> {
+  private record KeyFormat<K>(String fieldName, Class<K> keyType) implements InputFormat<K> {
     @Override
     public List<String> getFieldNames() {
-      return List.of("key");
+      return List.of(fieldName);
     }
 
     @Override

@@ -18,6 +18,9 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   /** Starts the name of each state that holds a table's rows. The table's name follows. */
   public static final String STATE_PREFIX = "table:";
 
+  private static final String CONFLICT_ADVICE =
+      "Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name.";
+
   /** What an entry of a hash map adds to the size of its key and row. */
   private static final int ENTRY_BYTES = 64;
 
@@ -96,6 +99,11 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
    */
   StoredRow<V> computeStoredRow(
       @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context) {
+    return computeStoredRow(previous, change, context, CONFLICT_ADVICE);
+  }
+
+  StoredRow<V> computeStoredRow(
+      @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context, String conflictAdvice) {
     int partition = context.getPartition();
     if (previous == null || previous.partition() == partition)
       return new StoredRow<>(
@@ -107,8 +115,8 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
             ? "a deletion from another partition"
             : "a row from partition " + previous.partition();
     throw new JobHaltedException(
-        "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. Copy the table to an input in which each key has one partition, and resume with a job that reads it under a new table name."
-            .formatted(name, partition, context.getOffset(), change.key(), conflict));
+        "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. %s"
+            .formatted(name, partition, context.getOffset(), change.key(), conflict, conflictAdvice));
   }
 
   /**

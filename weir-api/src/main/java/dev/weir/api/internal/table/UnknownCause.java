@@ -15,7 +15,13 @@ enum UnknownCause {
 
   JobHaltedException createHalt(String tableName, Object key) {
     return new JobHaltedException(
-        "The row of the key %s in the table %s is unknown: compaction has removed records that the job had not read, and %s. Write the row or a tombstone of each such key to the table's topic and resume, or resume with a job that reads the table under a new name, which loads only the rows that the topic has."
-            .formatted(key, tableName, description));
+        describeUnknownRow("table " + tableName, key)
+            + ", or resume with a job that reads the table under a new name, which loads only the rows that the topic has.");
+  }
+
+  /** Returns a message that lacks its last alternative and its full stop. */
+  String describeUnknownRow(String subject, Object key) {
+    return "The row of the key %s in the %s is unknown: compaction has removed records that the job had not read, and %s. Write the row or a tombstone of each such key to the table's topic and resume"
+        .formatted(key, subject, description);
   }
 }

@@ -100,7 +100,7 @@ public final class SourceTask<T> extends Task {
               environment.platform().scheduler()::getEpochMillis,
               this::getNanos,
               position,
-              isTable
+              isTable || node.hasChanges()
                   ? new TableFeed(node, state.position(), environment.tables(), consumer)
                   : consumer,
               outputs));

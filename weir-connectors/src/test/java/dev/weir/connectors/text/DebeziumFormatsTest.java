@@ -1,0 +1,133 @@
+package dev.weir.connectors.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.api.DebeziumFormats;
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.TableChange;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import dev.weir.api.source.Message;
+import dev.weir.api.source.MessageFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Single quotes in the JSON of these tests stand for double quotes. */
+class DebeziumFormatsTest {
+  record Customer(String name, @Nullable List<String> tags) {}
+
+  record LineKey(long orderId, String item) {}
+
+  private static final InputFormat<TableChange<Long, Customer>> FORMAT =
+      DebeziumFormats.createFormat("id", Long.class, Customer.class);
+  private static final TableChange<Long, Customer> UPSERT =
+      new TableChange<>(7L, new Customer("Ada", null));
+  private static final TableChange<Long, Customer> DELETION = TableChange.createDeletion(7L);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "{'schema':{'type':'struct','fields':[{'field':'op'}]},'payload':%s}"})
+  void decodesEachOperationWithAndWithoutMessageKey(String envelope) throws Exception {
+    String messageKey = envelope.formatted("{'id':7}");
+    for (String key : new String[] {messageKey, null}) {
+      for (String start : List.of("'op':'r'", "'op':'c','before':null", "'op':'u','before':{'id':7}")) {
+        String event = "{%s,'after':{'id':7,'name':'Ada'},'source':{'lsn':5}}".formatted(start);
+        assertThat(decodeMessage(FORMAT, key, envelope.formatted(event))).isEqualTo(UPSERT);
+      }
+      String event = "{'before':{'id':7,'name':null},'after':null,'op':'d'}";
+      assertThat(decodeMessage(FORMAT, key, envelope.formatted(event))).isEqualTo(DELETION);
+    }
+    assertThat(decodeMessage(FORMAT, messageKey, null)).isEqualTo(DELETION);
+    assertThat(decodeMessage(FORMAT, messageKey, "{'schema':null,'payload':null}"))
+        .isEqualTo(DELETION);
+  }
+
+  @Test
+  void decodesCompositeKey() throws Exception {
+    assertThat(
+            decodeMessage(
+                DebeziumFormats.createFormat(LineKey.class, Customer.class),
+                "{'schema':{},'payload':{'order_id':7,'item':'bolt'}}",
+                null))
+        .isEqualTo(TableChange.createDeletion(new LineKey(7, "bolt")));
+  }
+
+  @Test
+  void haltsAtTruncation() {
+    assertThatThrownBy(() -> decodeMessage(FORMAT, null, "{'source':{},'op':'t'}"))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("truncate");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'id':7}|{'op':'m','message':{}}|op is none of
+          {'id':7}|{'id':7,'name':'Ada'}|op is absent
+          {'id':7}|{'op':'u','after':null}|after is null
+          {'id':7}|{'op':'u','after':{'name':'__debezium_unavailable_value'}}|REPLICA IDENTITY
+          {'id':7}|{'op':'u','after':{'name':'','tags':['__debezium_unavailable_value']}}|REPLICA IDENTITY
+          {'id':7,'shop':1}|{'op':'d'}|more columns than [id]
+          {'schema':{},'payload':{'id':7,'shop':1}}|{'op':'d'}|more columns than [id]
+          {'number':7}|{'op':'d'}|id is absent
+          |{'op':'d','before':null}|key and before are null
+          |{'op':'u','before':{'id':6},'after':{'id':7,'name':'Ada'}}|different keys
+          """)
+  void rejectsEventThatDeterminesNoRow(String key, String value, String expectedCause) {
+    assertThatThrownBy(() -> decodeMessage(FORMAT, key, value))
+        .isInstanceOf(InvalidRecordException.class)
+        .hasMessageContaining(expectedCause);
+  }
+
+  private static <T> T decodeMessage(InputFormat<T> format, String key, String value)
+      throws InvalidRecordException {
+    return mapMessage((MessageFormat<?, T>) format, key, value);
+  }
+
+  private static <V, T> T mapMessage(MessageFormat<V, T> format, String key, String value)
+      throws InvalidRecordException {
+    return format.mapper().mapMessage(new JsonMessage<>(format.valueFormat(), key, value));
+  }
+
+  private static <T> T decodeJson(InputFormat<T> format, String json)
+      throws InvalidRecordException {
+    byte[] bytes = json.replace('\'', '"').getBytes(UTF_8);
+    return new JsonRecordDecoder<>(format).decodeRecord(bytes, 0, bytes.length);
+  }
+
+  private record JsonMessage<V>(InputFormat<V> format, String key, String value)
+      implements Message<V> {
+    @Override
+    public boolean hasValue() {
+      return value != null;
+    }
+
+    @Override
+    public V getValue() throws InvalidRecordException {
+      return decodeJson(format, value);
+    }
+
+    @Override
+    public byte[] getKey() {
+      return key == null ? null : key.getBytes(UTF_8);
+    }
+
+    @Override
+    public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
+      return decodeJson(keyFormat, key);
+    }
+
+    @Override
+    public List<Header> getHeaders() {
+      return List.of();
+    }
+  }
+}
