@@ -86,6 +86,24 @@ class OutageTest extends FaultTest {
     assertThatThrownBy(() -> job.verifyOutput(outputs)).hasMessageContaining("the sink of billing");
   }
 
+  @Test
+  void maintainsViewsOfChangeStreamsThroughWorkerLossRescaleAndCompaction() throws Exception {
+    try (OrderViewRun run = new OrderViewRun(fixture)) {
+      run.startJob();
+      long epoch = run.verifyUntilEpochAfter(0);
+      cluster.listNodes(Role.WORKER).getFirst().process().wipe();
+      epoch = run.verifyUntilEpochAfter(epoch);
+      fixture.startProcesses();
+      fixture.getClient().rescaleJob(OrderViewRun.JOB_NAME, 3);
+      run.verifyUntilEpochAfter(epoch);
+      fixture.getClient().stopJob(OrderViewRun.JOB_NAME);
+      run.deleteOrderAndCompactTombstone();
+      fixture.runClientCommand("resume", OrderViewRun.JOB_NAME);
+      run.verifyEndOfInput();
+      fixture.getClient().stopJob(OrderViewRun.JOB_NAME);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "minio, DIRECTORY, (?i)s3|snapshot",

@@ -103,6 +103,11 @@ public interface Source<T> {
     return RereadHistory.EMPTY;
   }
 
+  /** Returns whether a table's partition may have missed a change, so that a reread is due. */
+  default boolean isRereadDue(PartitionPosition position) {
+    return false;
+  }
+
   /** Describes the partition that starts at {@code start} for messages, without secrets. */
   default String describePartition(PartitionPosition start) {
     return describeLocation() + ", partition " + start.partition();

@@ -45,7 +45,7 @@ public record CheckpointManifest(
     @Nullable Map<String, CheckpointRef> predecessors,
     @Nullable Erasure erasure) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 7, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 8, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public CheckpointManifest {
     replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
@@ -233,6 +233,10 @@ public record CheckpointManifest(
             .toList();
     long watermark = computeWatermark();
     boolean isInfinite = watermark == Long.MIN_VALUE || watermark == Long.MAX_VALUE;
+    boolean mayLackChanges =
+        sources.stream()
+            .flatMap(source -> source.partitions().stream())
+            .anyMatch(partition -> partition.mayLackChanges() != null);
     boolean predatesScans = operators.stream().anyMatch(operator -> operator.pendingKeys() == null);
     return new CommitRecord(
         checkpoint,
@@ -242,7 +246,7 @@ public record CheckpointManifest(
         NamedSink.formatOwnerId(jobId, sinkName),
         checkpointId,
         epoch,
-        predatesScans ? null : !(hasPendingKeys() && isScanned(sinkName)),
+        predatesScans ? null : !(hasPendingKeys() && isScanned(sinkName)) && !mayLackChanges,
         predatesScans || isInfinite ? null : watermark,
         advances,
         erasure == null ? List.of() : List.of(erasure));

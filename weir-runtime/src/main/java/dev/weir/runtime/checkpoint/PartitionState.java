@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstOffset only in manifest version 5: the offset of the only record that has set the
  *     clock, or null
  * @param idleness null if the partition is not idle, and before manifest version 7
+ * @param mayLackChanges true if compaction may have removed changes of a change stream before the
+ *     position, which the job has not made up for yet; otherwise null. From manifest version 8
  */
 public record PartitionState(
     PartitionPosition position,
@@ -24,7 +26,8 @@ public record PartitionState(
     @Nullable Long expiryLimit,
     List<Long> firstValues,
     @Nullable Long firstOffset,
-    @Nullable Idleness idleness) {
+    @Nullable Idleness idleness,
+    @Nullable Boolean mayLackChanges) {
   public PartitionState {
     firstValues = Objects.requireNonNullElse(firstValues, List.of());
   }
@@ -35,7 +38,7 @@ public record PartitionState(
       long watermark,
       @Nullable Run run,
       @Nullable Long expiryLimit) {
-    this(position, clock, watermark, run, expiryLimit, List.of(), null, null);
+    this(position, clock, watermark, run, expiryLimit, List.of(), null, null, null);
   }
 
   /** The bounds of the clock values that were ahead since the clock last advanced. */
@@ -62,12 +65,12 @@ public record PartitionState(
     return minLimit <= getExpiryLimit()
         ? this
         : new PartitionState(
-            position, clock, watermark, run, minLimit, firstValues, firstOffset, idleness);
+            position, clock, watermark, run, minLimit, firstValues, firstOffset, idleness, mayLackChanges);
   }
 
   public PartitionState withPosition(PartitionPosition newPosition) {
     return new PartitionState(
-        newPosition, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness);
+        newPosition, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, mayLackChanges);
   }
 
   /** Returns this state with a position from which reading continues. */
@@ -80,16 +83,21 @@ public record PartitionState(
             position.details(),
             position.startOffset());
     return new PartitionState(
-        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness);
+        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, mayLackChanges);
   }
 
   public PartitionState withFirstValues(List<Long> newFirstValues) {
     return new PartitionState(
-        position, clock, watermark, run, expiryLimit, newFirstValues, null, idleness);
+        position, clock, watermark, run, expiryLimit, newFirstValues, null, idleness, mayLackChanges);
   }
 
   public PartitionState withIdleness(Idleness newIdleness) {
     return new PartitionState(
-        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, newIdleness);
+        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, newIdleness, mayLackChanges);
+  }
+
+  public PartitionState markLackingChanges() {
+    return new PartitionState(
+        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, true);
   }
 }

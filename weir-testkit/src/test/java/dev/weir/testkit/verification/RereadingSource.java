@@ -15,9 +15,14 @@ import java.util.Map;
  * A table's source whose readers begin with the rereads of a partition that its position lacks.
  *
  * @param rereads each reread of {@code rereadPartition}
+ * @param isDelayed whether the readers leave the rereads due
  */
-record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> rereads)
+record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> rereads, boolean isDelayed)
     implements Source<T> {
+  RereadingSource(Source<T> log, int rereadPartition, List<Reread<T>> rereads) {
+    this(log, rereadPartition, rereads, /* isDelayed= */ false);
+  }
+
   /** The {@code invalidRecords} follow the {@code records}, and the gap at {@code gapOffset}. */
   record Reread<T>(List<T> records, List<T> invalidRecords, long startOffset, long gapOffset) {
     Reread(List<T> records) {
@@ -51,6 +56,11 @@ record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> re
   }
 
   @Override
+  public boolean isRereadDue(PartitionPosition position) {
+    return position.partition() == rereadPartition && position.details().length() < rereads.size();
+  }
+
+  @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
     SourceReader<T> reader = log.openReader(positions, dataListener);
@@ -62,7 +72,7 @@ record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> re
           throws IOException {
         PartitionPosition position = getPosition(partition);
         int generation = position.details().length();
-        if (partition != rereadPartition || generation == rereads.size())
+        if (isDelayed || !isRereadDue(position))
           return reader.readRecords(partition, maxRecordCount, consumer);
         Reread<T> reread = rereads.get(generation);
         for (T record : reread.records()) consumer.acceptRereadRecord(position.offset(), record);

@@ -101,6 +101,11 @@ public final class KafkaTableSource<T> implements Source<T> {
     return TablePosition.decodePosition(position).history();
   }
 
+  @Override
+  public boolean isRereadDue(PartitionPosition position) {
+    return TablePosition.decodePosition(position).lastGapOffset() != TablePosition.NO_GAP;
+  }
+
   private static List<PartitionPosition> unwrapPositions(List<PartitionPosition> positions) {
     return positions.stream()
         .map(position -> TablePosition.decodePosition(position).logPosition())

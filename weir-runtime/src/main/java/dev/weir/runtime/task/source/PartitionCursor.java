@@ -215,6 +215,8 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
                 isFinished(),
                 current.details(),
                 restoredPosition.startOffset()));
+    if (consumer instanceof TableFeed feed && feed.mayLackChanges(current, hasReachedEnd()))
+      state = state.markLackingChanges();
     return idleness == null ? state : state.withIdleness(idleness);
   }
 

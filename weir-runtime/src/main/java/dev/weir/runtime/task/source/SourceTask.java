@@ -101,7 +101,7 @@ public final class SourceTask<T> extends Task {
               this::getNanos,
               position,
               isTable || node.hasChanges()
-                  ? new TableFeed(node, state.position(), environment.tables(), consumer)
+                  ? new TableFeed(node, state, environment.tables(), consumer)
                   : consumer,
               outputs));
     }

@@ -5,6 +5,7 @@ import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.table.TableUpdate;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.RereadHistory;
+import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.task.table.WorkerTables;
 
@@ -15,17 +16,21 @@ final class TableFeed implements Operator<Object> {
   private final Operator<Object> consumer;
   private long generation;
 
+  /** A reread may delete a row whose next record is still ahead of the reader. */
+  private boolean awaitsEnd;
+
   TableFeed(
       SourceNode<?> node,
-      PartitionPosition restored,
+      PartitionState restored,
       WorkerTables tables,
       Operator<Object> consumer) {
     this.node = node;
     this.tables = tables;
     this.consumer = consumer;
-    RereadHistory history = node.source().getRereadHistory(restored);
+    RereadHistory history = node.source().getRereadHistory(restored.position());
     generation = history.countRereads();
-    tables.recordGeneration(node.name(), restored.partition(), history);
+    tables.recordGeneration(node.name(), restored.position().partition(), history);
+    awaitsEnd = restored.mayLackChanges() != null;
   }
 
   @Override
@@ -43,11 +48,18 @@ final class TableFeed implements Operator<Object> {
             (TableChange<?, ?>) change, generation, gapOffset, isFirstLoad));
   }
 
+  /** Returns whether the rows of a change stream may differ from those at {@code position}. */
+  boolean mayLackChanges(PartitionPosition position, boolean hasReachedEnd) {
+    return node.hasChanges()
+        && ((awaitsEnd && !hasReachedEnd) || node.source().isRereadDue(position));
+  }
+
   /** Ends a reread if the last read has completed one. No barrier may come between the two. */
   void updateGeneration(PartitionPosition position) {
     RereadHistory history = node.source().getRereadHistory(position);
     if (history.countRereads() == generation) return;
     generation = history.countRereads();
+    awaitsEnd = true;
     tables.recordGeneration(node.name(), position.partition(), history);
     consumer.processRecord(new TableUpdate.RereadEnd(history));
   }
