@@ -185,6 +185,7 @@ final class ChangeStreamLifecycleTest {
 
   /** Runs {@code script} once the job has read the keys 1 to 5, which have the offsets 0 to 4. */
   private void runScript(Runnable script) {
+    otherSink.setLocation("the other output");
     try (cluster) {
       cluster.startNodes((_, _) -> buildPipeline());
       loop.runScenario(
