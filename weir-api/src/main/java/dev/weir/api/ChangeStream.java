@@ -1,6 +1,5 @@
 package dev.weir.api;
 
-import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.internal.change.ChangeCodecs;
 import dev.weir.api.internal.change.ChangeRowFormats;
@@ -9,7 +8,6 @@ import dev.weir.api.internal.change.KeyJoinFunction;
 import dev.weir.api.internal.change.OutputFunction;
 import dev.weir.api.internal.change.RowJoiner;
 import dev.weir.api.internal.change.RunningAggregateFunction;
-import dev.weir.api.state.StateRegistry;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -38,7 +36,10 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
   final ChangeCodecs<K, V> codecs;
 
   ChangeStream(
-      String originName, DataStream<TableChange<K, V>> changes, Class<K> keyType, Class<V> rowType) {
+      String originName,
+      DataStream<TableChange<K, V>> changes,
+      Class<K> keyType,
+      Class<V> rowType) {
     this.changes = changes;
     this.keyType = keyType;
     this.rowType = rowType;
@@ -61,7 +62,8 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
         records
             .ignoreOrder()
             .applyFunction(
-                name, registry -> new RunningAggregateFunction<K, T, A>(registry, result, function));
+                name,
+                registry -> new RunningAggregateFunction<K, T, A>(registry, result, function));
     accumulators.pipeline.ignoreEventTime(name);
     return new ChangeStream<>(name, accumulators, keyType, accumulatorType);
   }
@@ -69,7 +71,10 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
   /** Keeps the rows for which {@code predicate} holds. A row that ceases to match is deleted. */
   public final ChangeStream<K, V> filterRows(Predicate<? super V> predicate) {
     return new ChangeStream<>(
-        codecs.originName(), convertRows((_, row) -> predicate.test(row) ? row : null), keyType, rowType);
+        codecs.originName(),
+        convertRows((_, row) -> predicate.test(row) ? row : null),
+        keyType,
+        rowType);
   }
 
   /** Replaces each row with the result of {@code mapper} for its key and row. */

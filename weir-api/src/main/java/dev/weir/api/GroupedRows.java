@@ -23,7 +23,9 @@ public final class GroupedRows<G, V> {
   private final List<RetractableAggregate<V, ?, ?>> aggregates = new ArrayList<>();
 
   GroupedRows(
-      ChangeStream<?, V> input, Function<? super V, ? extends @Nullable G> groupSelector, Class<G> groupType) {
+      ChangeStream<?, V> input,
+      Function<? super V, ? extends @Nullable G> groupSelector,
+      Class<G> groupType) {
     this.input = input;
     this.groupSelector = groupSelector;
     this.groupType = groupType;

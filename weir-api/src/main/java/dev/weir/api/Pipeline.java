@@ -81,7 +81,11 @@ public final class Pipeline {
     int nodeIndex =
         addNode(
             new SourceNode<>(
-                name, source, createEmptyEventTime(), /* isTable= */ false, /* hasChanges= */ true));
+                name,
+                source,
+                createEmptyEventTime(),
+                /* isTable= */ false,
+                /* hasChanges= */ true));
     untimedSourceNames.add(name);
     return new SourceChangeStream<>(name, new SourceStream<>(this, nodeIndex), keyType, rowType);
   }

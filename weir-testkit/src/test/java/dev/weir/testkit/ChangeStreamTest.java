@@ -98,7 +98,11 @@ class ChangeStreamTest {
         () -> random.nextInt(8) == 0 ? null : (long) random.nextInt(customerCount);
     Log<Order> orders =
         Log.generateLog(
-            "", random, orderCount, 1500, () -> new Order(foreignKeys.get(), random.nextInt(-5, 20)));
+            "",
+            random,
+            orderCount,
+            1500,
+            () -> new Order(foreignKeys.get(), random.nextInt(-5, 20)));
     Log<Customer> customers =
         Log.generateLog(
             "customers/",
@@ -163,7 +167,8 @@ class ChangeStreamTest {
             customers,
             Order::customerId,
             View.class,
-            (order, customer) -> new View(order.cents(), customer == null ? null : customer.region()))
+            (order, customer) ->
+                new View(order.cents(), customer == null ? null : customer.region()))
         .writeChanges("left", "id");
     var views =
         orders.joinByForeignKey(
@@ -182,7 +187,10 @@ class ChangeStreamTest {
         .writeChanges("self", "id");
     views
         .joinByKey(
-            "paid", payments, Pair.class, (view, payment) -> new Pair(view.cents(), payment.cents()))
+            "paid",
+            payments,
+            Pair.class,
+            (view, payment) -> new Pair(view.cents(), payment.cents()))
         .writeChanges("paid", "id");
     orders
         .mapRows(Long.class, (id, order) -> id + order.cents())
@@ -193,7 +201,8 @@ class ChangeStreamTest {
             (sum, payment) -> new Pair(sum, payment == null ? null : payment.cents()))
         .writeChanges("all", "id");
 
-    var groups = views.groupRows(view -> new Group(view.region(), view.cents() % 2 == 0), Group.class);
+    var groups =
+        views.groupRows(view -> new Group(view.region(), view.cents() % 2 == 0), Group.class);
     var sum = groups.declareSum("sum", View::cents);
     var minimum = groups.declareMinimum("minimum", View::cents, Long.class);
     var maximum = groups.declareMaximum("maximum", View::cents, Long.class);
@@ -239,7 +248,8 @@ class ChangeStreamTest {
           String region = customer == null ? null : customer.region();
           streams.get("left").put(List.of(id), Arrays.asList(cents, region));
           if (customer == null) return;
-          if (payment != null) streams.get("paid").put(List.of(id), List.of(cents, payment.cents()));
+          if (payment != null)
+            streams.get("paid").put(List.of(id), List.of(cents, payment.cents()));
           centsByGroup
               .computeIfAbsent(List.of(region, cents % 2 == 0), _ -> new ArrayList<>())
               .add(cents);
@@ -256,7 +266,9 @@ class ChangeStreamTest {
           long squareSum = cents.stream().mapToLong(each -> each * each).sum();
           streams
               .get("totals")
-              .put(group, List.of(all.getCount(), all.getSum(), all.getMin(), all.getMax(), squareSum));
+              .put(
+                  group,
+                  List.of(all.getCount(), all.getSum(), all.getMin(), all.getMax(), squareSum));
         });
     centsByGroup.values().stream()
         .collect(groupingBy(List::size))
@@ -305,7 +317,10 @@ class ChangeStreamTest {
                       .joinByKey(
                           "join",
                           pipeline.readChanges(
-                              "payments", connectors.getSource(payments), Long.class, Payment.class),
+                              "payments",
+                              connectors.getSource(payments),
+                              Long.class,
+                              Payment.class),
                           Pair.class,
                           (count, payment) -> new Pair(count, payment.cents()))
                       .writeChanges("pairs", "id");

@@ -195,7 +195,8 @@ final class OrderViewRun implements AutoCloseable {
           views.add(
               customer == null
                   ? "%d %d".formatted(id, order.cents())
-                  : "%d %d c%d r%d".formatted(id, order.cents(), order.parent(), customer.parent()));
+                  : "%d %d c%d r%d"
+                      .formatted(id, order.cents(), order.parent(), customer.parent()));
           if (customer != null)
             totalsByRegion
                 .computeIfAbsent(customer.parent(), _ -> new LongSummaryStatistics())
@@ -204,13 +205,16 @@ final class OrderViewRun implements AutoCloseable {
     List<String> totals = new ArrayList<>();
     totalsByRegion.forEach(
         (region, all) ->
-            totals.add("r%d %d %d %d".formatted(region, all.getCount(), all.getSum(), all.getMax())));
+            totals.add(
+                "r%d %d %d %d".formatted(region, all.getCount(), all.getSum(), all.getMax())));
     assertThat(
-            readRows(statement, "concat_ws(' ', order_id, cents, customer, region) FROM order_views"))
+            readRows(
+                statement, "concat_ws(' ', order_id, cents, customer, region) FROM order_views"))
         .containsExactlyInAnyOrderElementsOf(views);
     assertThat(
             readRows(
-                statement, "concat_ws(' ', region, order_count, cents, max_cents) FROM region_totals"))
+                statement,
+                "concat_ws(' ', region, order_count, cents, max_cents) FROM region_totals"))
         .containsExactlyInAnyOrderElementsOf(totals);
   }
 

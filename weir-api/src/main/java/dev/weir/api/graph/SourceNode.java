@@ -13,7 +13,8 @@ import java.util.List;
  * @param hasChanges whether it is the source of a change stream, which has the records and the
  *     rereads of a table, and is a stream in all other respects
  */
-public record SourceNode<T>(String name, Source<T> source, EventTime<T> eventTime, boolean isTable, boolean hasChanges)
+public record SourceNode<T>(
+    String name, Source<T> source, EventTime<T> eventTime, boolean isTable, boolean hasChanges)
     implements Node {
   public static final OutputTag<InvalidRecord> INVALID_RECORDS = new OutputTag<>("invalid-records");
 

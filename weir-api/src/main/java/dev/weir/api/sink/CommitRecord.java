@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *     source, and {@code SOURCE/PARTITION} for others
  * @param startOffsets the offset at which the job started to read each partition, unless it is 0
  * @param finished the partitions of the first source that were read to their end
- * @param isComplete false until the output has the rows of all state that the job started with,
- *     and while a change stream makes up for changes that compaction has removed;
- *     null in a checkpoint that was saved without it
+ * @param isComplete false until the output has the rows of all state that the job started with, and
+ *     while a change stream makes up for changes that compaction has removed; null in a checkpoint
+ *     that was saved without it
  * @param watermark the job watermark, up to which all timers have fired; null if it is infinite
  * @param advances the clock advances of idle partitions since the previous commit record, in order
  * @param erasures the keys erased since the previous commit record, in order

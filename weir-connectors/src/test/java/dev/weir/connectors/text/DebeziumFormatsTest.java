@@ -31,11 +31,13 @@ class DebeziumFormatsTest {
   private static final TableChange<Long, Customer> DELETION = TableChange.createDeletion(7L);
 
   @ParameterizedTest
-  @ValueSource(strings = {"%s", "{'schema':{'type':'struct','fields':[{'field':'op'}]},'payload':%s}"})
+  @ValueSource(
+      strings = {"%s", "{'schema':{'type':'struct','fields':[{'field':'op'}]},'payload':%s}"})
   void decodesEachOperationWithAndWithoutMessageKey(String envelope) throws Exception {
     String messageKey = envelope.formatted("{'id':7}");
     for (String key : new String[] {messageKey, null}) {
-      for (String start : List.of("'op':'r'", "'op':'c','before':null", "'op':'u','before':{'id':7}")) {
+      for (String start :
+          List.of("'op':'r'", "'op':'c','before':null", "'op':'u','before':{'id':7}")) {
         String event = "{%s,'after':{'id':7,'name':'Ada'},'source':{'lsn':5}}".formatted(start);
         assertThat(decodeMessage(FORMAT, key, envelope.formatted(event))).isEqualTo(UPSERT);
       }

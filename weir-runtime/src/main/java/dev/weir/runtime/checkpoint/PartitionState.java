@@ -65,12 +65,28 @@ public record PartitionState(
     return minLimit <= getExpiryLimit()
         ? this
         : new PartitionState(
-            position, clock, watermark, run, minLimit, firstValues, firstOffset, idleness, mayLackChanges);
+            position,
+            clock,
+            watermark,
+            run,
+            minLimit,
+            firstValues,
+            firstOffset,
+            idleness,
+            mayLackChanges);
   }
 
   public PartitionState withPosition(PartitionPosition newPosition) {
     return new PartitionState(
-        newPosition, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, mayLackChanges);
+        newPosition,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        firstValues,
+        firstOffset,
+        idleness,
+        mayLackChanges);
   }
 
   /** Returns this state with a position from which reading continues. */
@@ -83,17 +99,41 @@ public record PartitionState(
             position.details(),
             position.startOffset());
     return new PartitionState(
-        unfinished, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, mayLackChanges);
+        unfinished,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        firstValues,
+        firstOffset,
+        idleness,
+        mayLackChanges);
   }
 
   public PartitionState withFirstValues(List<Long> newFirstValues) {
     return new PartitionState(
-        position, clock, watermark, run, expiryLimit, newFirstValues, null, idleness, mayLackChanges);
+        position,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        newFirstValues,
+        null,
+        idleness,
+        mayLackChanges);
   }
 
   public PartitionState withIdleness(Idleness newIdleness) {
     return new PartitionState(
-        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, newIdleness, mayLackChanges);
+        position,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        firstValues,
+        firstOffset,
+        newIdleness,
+        mayLackChanges);
   }
 
   public PartitionState markLackingChanges() {

@@ -64,7 +64,8 @@ public final class ChangeStreamUpgrade {
                 .filter(source -> source.hasChanges() && hasReadSource(saved, source.name()))
                 .map(SourceNode::name),
             plan.listUpstreamFunctions(functionName).stream()
-                .filter(name -> shapes.containsKey(name) && !listSchemas(shapes.get(name)).isEmpty()))
+                .filter(
+                    name -> shapes.containsKey(name) && !listSchemas(shapes.get(name)).isEmpty()))
         .findFirst();
   }
 

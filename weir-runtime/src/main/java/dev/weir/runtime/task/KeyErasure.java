@@ -6,9 +6,9 @@ import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.read.KeyParser;
 import dev.weir.runtime.read.StateJson;
+import dev.weir.runtime.restore.ChangeStreamUpgrade;
 import dev.weir.state.KeyGroupRange;
 import dev.weir.state.KeyGroups;
-import dev.weir.runtime.restore.ChangeStreamUpgrade;
 import java.util.ArrayList;
 import java.util.List;
 

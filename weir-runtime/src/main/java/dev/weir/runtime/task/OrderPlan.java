@@ -35,7 +35,9 @@ public final class OrderPlan {
         if (stage < 0) {
           origins.or(inputOrigins);
         } else if (!inputOrigins.isEmpty()
-            || (nodes.get(port.nodeIndex()) instanceof SourceNode<?> source && !source.isTable() && !source.hasChanges())) {
+            || (nodes.get(port.nodeIndex()) instanceof SourceNode<?> source
+                && !source.isTable()
+                && !source.hasChanges())) {
           origins.set(stage);
         }
       }

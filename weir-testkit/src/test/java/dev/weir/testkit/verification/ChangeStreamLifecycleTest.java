@@ -204,7 +204,10 @@ final class ChangeStreamLifecycleTest {
         new Pipeline(version == Version.ADDED_SINK ? sinks.withSink("rows", otherSink) : sinks);
     ChangeStream<Long, Amount> rows =
         pipeline.readChanges(
-            "amounts", new RereadingSource<>(source, 0, rereads, isRereadDelayed), Long.class, Amount.class);
+            "amounts",
+            new RereadingSource<>(source, 0, rereads, isRereadDelayed),
+            Long.class,
+            Amount.class);
     var groups = rows.groupRows(row -> row.amount() % 2, Long.class);
     var sum = groups.declareSum("amount", Amount::amount);
     if (version == Version.ADDED_AGGREGATE) groups.declareSum("other", Amount::amount);

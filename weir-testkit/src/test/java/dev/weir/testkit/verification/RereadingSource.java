@@ -17,7 +17,8 @@ import java.util.Map;
  * @param rereads each reread of {@code rereadPartition}
  * @param isDelayed whether the readers leave the rereads due
  */
-record RereadingSource<T>(Source<T> log, int rereadPartition, List<Reread<T>> rereads, boolean isDelayed)
+record RereadingSource<T>(
+    Source<T> log, int rereadPartition, List<Reread<T>> rereads, boolean isDelayed)
     implements Source<T> {
   RereadingSource(Source<T> log, int rereadPartition, List<Reread<T>> rereads) {
     this(log, rereadPartition, rereads, /* isDelayed= */ false);

@@ -83,7 +83,9 @@ public final class ChangeRowFormats<K, V> {
             column -> selectPart(column, change -> Objects.requireNonNull(change.row())));
     List<String> keyNames = List.of(listKeyColumns());
     List<Column<TableChange<K, V>>> columns = new ArrayList<>(keys.columns());
-    rows.columns().stream().filter(column -> !keyNames.contains(column.name())).forEach(columns::add);
+    rows.columns().stream()
+        .filter(column -> !keyNames.contains(column.name()))
+        .forEach(columns::add);
     Map<String, Column.OfBoolean<TableChange<K, V>>> nullFlags = new HashMap<>(rows.nullFlags());
     keyNames.forEach(nullFlags::remove);
     return new RowFormat<>(columns, nullFlags, null).withDeletes(change -> change.row() == null);

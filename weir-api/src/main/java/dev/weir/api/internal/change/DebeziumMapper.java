@@ -33,7 +33,8 @@ public final class DebeziumMapper<K, V>
 
   public static <K, V> InputFormat<TableChange<K, V>> createFormat(
       InputFormat<K> keyFormat, InputFormat<V> rowFormat) {
-    return new EventFormat<>(keyFormat.getFieldNames(), rowFormat).mapMessages(new DebeziumMapper<>(keyFormat));
+    return new EventFormat<>(keyFormat.getFieldNames(), rowFormat)
+        .mapMessages(new DebeziumMapper<>(keyFormat));
   }
 
   @Override
@@ -68,7 +69,9 @@ public final class DebeziumMapper<K, V>
       boolean hasEnvelope = !message.isPresent(OPERATION) && message.isPresent(PAYLOAD);
       if (hasEnvelope && message.isNull(PAYLOAD)) return Optional.empty();
       FieldValues fields = hasEnvelope ? message.getRecord(PAYLOAD, EVENT_FIELDS) : message;
-      return Optional.of(new Event<>(readRow(fields), findKeyColumns(fields, BEFORE), findKeyColumns(fields, AFTER)));
+      return Optional.of(
+          new Event<>(
+              readRow(fields), findKeyColumns(fields, BEFORE), findKeyColumns(fields, AFTER)));
     }
 
     private @Nullable FieldValues findKeyColumns(FieldValues fields, int index)

@@ -93,7 +93,9 @@ public final class TableFormats {
     @Override
     public TableChange<K, V> mapMessage(Message<V> message) throws InvalidRecordException {
       K key =
-          isKeyText ? parseKey(message.getKeyText()) : message.decodeKey(new KeyFormat<>("key", keyType));
+          isKeyText
+              ? parseKey(message.getKeyText())
+              : message.decodeKey(new KeyFormat<>("key", keyType));
       return message.hasValue()
           ? new TableChange<>(key, checkRecord(message.getValue()))
           : TableChange.createDeletion(key);

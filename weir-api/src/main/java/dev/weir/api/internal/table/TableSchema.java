@@ -103,7 +103,10 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   }
 
   StoredRow<V> computeStoredRow(
-      @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context, String conflictAdvice) {
+      @Nullable StoredRow<V> previous,
+      TableUpdate<K, V> change,
+      RecordContext<?> context,
+      String conflictAdvice) {
     int partition = context.getPartition();
     if (previous == null || previous.partition() == partition)
       return new StoredRow<>(
@@ -116,7 +119,8 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
             : "a row from partition " + previous.partition();
     throw new JobHaltedException(
         "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. %s"
-            .formatted(name, partition, context.getOffset(), change.key(), conflict, conflictAdvice));
+            .formatted(
+                name, partition, context.getOffset(), change.key(), conflict, conflictAdvice));
   }
 
   /**

@@ -20,10 +20,7 @@ final class TableFeed implements Operator<Object> {
   private boolean awaitsEnd;
 
   TableFeed(
-      SourceNode<?> node,
-      PartitionState restored,
-      WorkerTables tables,
-      Operator<Object> consumer) {
+      SourceNode<?> node, PartitionState restored, WorkerTables tables, Operator<Object> consumer) {
     this.node = node;
     this.tables = tables;
     this.consumer = consumer;
