@@ -33,7 +33,7 @@ final class ErasureGateTest {
   private Status computeStatus(
       long clockMillis, EndOffset end, long savedOffset, boolean isCaughtUp) {
     PartitionPosition position = new PartitionPosition(0, savedOffset, false, "");
-    PartitionState saved = new PartitionState(position, 0, 0, null, null, List.of(), null, null);
+    PartitionState saved = new PartitionState(position, 0, 0, null, null);
     return gate.computeStatus(
         List.of(new InputSample("worker", clockMillis, Map.of("input", List.of(end)))),
         List.of(new SourceSnapshot("input", List.of(saved))),
