@@ -2,6 +2,7 @@ package dev.weir.api;
 
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.graph.AsyncNode;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.LongKeySelector;
@@ -15,7 +16,9 @@ import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.window.Windows;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -24,6 +27,11 @@ import java.util.stream.Stream;
 /** A stream of records of type {@code T}. A stream may have any number of consumers. */
 public sealed class DataStream<T>
     permits FunctionStream, JoinResultStream, SourceStream, TimedResultStream {
+  private static final int MAX_CALL_COUNT = 100_000;
+
+  /** A checkpoint without progress for twice this time causes a recovery. */
+  private static final Duration MAX_CALL_TIMEOUT = Duration.ofMinutes(5);
+
   final Pipeline pipeline;
   final List<Port> ports;
 
@@ -67,6 +75,36 @@ public sealed class DataStream<T>
   public <R> FunctionStream<R> applyFunction(String name, RecordFunction<T, R> function) {
     return new FunctionStream<>(
         pipeline, pipeline.addNode(new FunctionNode<>(name, ports, function)));
+  }
+
+  /**
+   * Replaces each record by the result of {@code call}, in input order. The call must not block,
+   * and must be thread-safe. A record must not be changed once it is passed to this method.
+   *
+   * <p>A checkpoint waits for the calls of its records, and a recovery repeats those after the
+   * latest one. Each result takes effect once, but rows are the same on every run only if the
+   * answers are. A failed call or a timeout causes a recovery, and halts the job if it recurs at
+   * one record; to continue with a default instead, complete the future with it.
+   *
+   * @param maxCallCount how many records of one task may wait for their result or for an earlier
+   *     one; from 1 to 100,000
+   * @param timeout the longest time of one call, up to 5 minutes; the call is not cancelled
+   */
+  public <R> DataStream<R> mapRecordsAsync(
+      String name,
+      Function<? super T, ? extends CompletionStage<R>> call,
+      int maxCallCount,
+      Duration timeout) {
+    if (maxCallCount < 1 || maxCallCount > MAX_CALL_COUNT)
+      throw new ConfigurationException(
+          "The call \"%s\" has maxCallCount=%d; expected 1 to %d"
+              .formatted(name, maxCallCount, MAX_CALL_COUNT));
+    if (!timeout.isPositive() || timeout.compareTo(MAX_CALL_TIMEOUT) > 0)
+      throw new ConfigurationException(
+          "The call \"%s\" has timeout=%s; expected a positive one of at most %s"
+              .formatted(name, timeout, Durations.formatDuration(MAX_CALL_TIMEOUT)));
+    return new FunctionStream<>(
+        pipeline, pipeline.addNode(new AsyncNode<T, R>(name, ports, call, maxCallCount, timeout)));
   }
 
   /** Merges records inside each task; use it just before {@link #partitionByKey}. */

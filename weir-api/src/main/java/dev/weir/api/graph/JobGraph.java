@@ -14,6 +14,7 @@ import java.util.Set;
 /** The nodes of a job in topological order, and its sinks. */
 public record JobGraph(List<Node> nodes, Sinks sinks) {
   public JobGraph {
+    AsyncPaths.checkPaths(nodes);
     for (Node node : nodes) {
       if (node instanceof OutputNode<?> output)
         output.schema().checkSink(sinks.getSink(output.name()));

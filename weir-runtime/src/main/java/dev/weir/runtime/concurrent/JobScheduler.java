@@ -4,6 +4,8 @@ import dev.weir.runtime.platform.Scheduler;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 
 /**
@@ -92,6 +94,11 @@ public final class JobScheduler implements Scheduler {
   @Override
   public void scheduleAction(Duration delay, Runnable action) {
     delegate.scheduleAction(delay, action);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> watchCall(CompletionStage<T> call, Duration timeout) {
+    return delegate.watchCall(call, timeout);
   }
 
   @Override

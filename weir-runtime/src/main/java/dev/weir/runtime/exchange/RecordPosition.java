@@ -42,12 +42,26 @@ public final class RecordPosition {
   public void checkBeforeBarrier() {
     if (isBehindBarrier)
       throw new IllegalStateException(
-          "A read-only checkpoint callback must not emit to a shuffle, a combiner or a summation");
+          "A read-only checkpoint callback must not emit to a shuffle, a combiner, a summation or an asynchronous call");
   }
 
   /** Numbers the next input record, unless the source feeds no ordered function. */
   public void advanceSequence() {
     if (frontier != ExchangeMessage.Progress.MAX_FRONTIER) sequence++;
+  }
+
+  /** Returns a new position with the fields that describe the current record. */
+  public RecordPosition copyRecordFields() {
+    RecordPosition copy = new RecordPosition();
+    copy.restoreRecordFields(this);
+    return copy;
+  }
+
+  public void restoreRecordFields(RecordPosition other) {
+    moveTo(other.partition, other.offset, other.watermark);
+    sequence = other.sequence;
+    hasExpiryLimit = other.hasExpiryLimit;
+    expiryLimit = other.expiryLimit;
   }
 
   public void moveTo(int newPartition, long newOffset, long newWatermark) {

@@ -116,15 +116,11 @@ public abstract class ShuffleWriter<T> {
    * Sends all buffered records, with or without credit, and then the watermarks and an optional
    * barrier. They follow the backlog, if there is one.
    */
-  public void sendProgress(long barrier, long watermark, Pace pace) {
+  public void sendProgress(long barrier, long watermark, long frontier, Pace pace) {
     List<Batch> batches = finishBatches();
     Progress progress =
         new Progress(
-            barrier,
-            watermark,
-            pace,
-            exchange.getLayout().workerIndex(),
-            isOrdered ? position.frontier : 0);
+            barrier, watermark, pace, exchange.getLayout().workerIndex(), isOrdered ? frontier : 0);
     ShuffleBacklog current = findBacklog(batches);
     if (current == null) {
       sendProgress(batches, progress);

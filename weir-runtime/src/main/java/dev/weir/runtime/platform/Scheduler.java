@@ -2,7 +2,10 @@ package dev.weir.runtime.platform;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** Time and threads. Thread-safe. Actions that are submitted separately may run in any order. */
 public interface Scheduler {
@@ -50,6 +53,14 @@ public interface Scheduler {
 
   /** Runs a short, non-blocking {@code action} after {@code delay}. */
   void scheduleAction(Duration delay, Runnable action);
+
+  /**
+   * Returns a future with the outcome of a job's own {@code call}, or with a {@link
+   * java.util.concurrent.TimeoutException} after {@code timeout}. It may complete on any thread.
+   */
+  default <T> CompletableFuture<T> watchCall(CompletionStage<T> call, Duration timeout) {
+    return call.toCompletableFuture().copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
 
   /** Blocks an action of the blocking executor. */
   void sleepFor(Duration delay) throws InterruptedIOException;

@@ -35,7 +35,8 @@ public final class KeyedTask<K, T, R> extends Task {
     POLLING,
     PROCESSING_BATCH,
     FIRING_TIMERS,
-    RUNNING_CALLBACKS
+    RUNNING_CALLBACKS,
+    AWAITING_CALLS
   }
 
   /**
@@ -135,6 +136,7 @@ public final class KeyedTask<K, T, R> extends Task {
       case FIRING_TIMERS ->
           deferred.canFireTimers() && fireTimers(Objects.requireNonNull(progress));
       case RUNNING_CALLBACKS -> runCallbacks(Objects.requireNonNull(progress));
+      case AWAITING_CALLS -> passBarrier(Objects.requireNonNull(progress));
     };
   }
 
@@ -236,6 +238,14 @@ public final class KeyedTask<K, T, R> extends Task {
         && erasure.belongsTo(
             stage, KeyGroups.getRange(task, environment.layout().placement().getParallelism())))
       operator.eraseKey(erasure.key());
+    phase = Phase.AWAITING_CALLS;
+    var _ = passBarrier(barrier);
+    return true;
+  }
+
+  /** Returns false while asynchronous calls precede the barrier. */
+  private boolean passBarrier(Progress barrier) {
+    if (chain.hasCalls()) return false;
     long watermark = operator.getJobWatermark();
     if (orderedInput != null) orderedInput.passBarrier(barrier);
     operator.limiter.beginCheckpoint(watermark, environment.gate().getWatermarkLimits());

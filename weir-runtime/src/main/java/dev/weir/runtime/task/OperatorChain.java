@@ -3,6 +3,7 @@ package dev.weir.runtime.task;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordFunction;
+import dev.weir.api.graph.AsyncNode;
 import dev.weir.api.graph.CombinerNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.KeyedNode;
@@ -53,12 +54,17 @@ public final class OperatorChain {
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
   private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
+  private final Runnable resultListener;
+  private @Nullable AsyncCalls asyncCalls;
+  private Pace sentPace = Pace.NO_BACKLOG;
   private long appliedLimitBytes;
   private boolean shufflesUpserts;
   private boolean scansSavedKeys;
   private @Nullable KeyedContext<?, ?> keyedContext;
 
-  OperatorChain(TaskEnvironment environment, int stage, int task) {
+  /** {@code resultListener} is called, on any thread, when an asynchronous call has ended. */
+  OperatorChain(TaskEnvironment environment, int stage, int task, Runnable resultListener) {
+    this.resultListener = resultListener;
     this.environment = environment;
     this.stage = stage;
     this.task = task;
@@ -135,7 +141,17 @@ public final class OperatorChain {
     for (ShuffleWriter<?> writer : writers) {
       if (writer.isBlocked()) return true;
     }
-    return false;
+    return countFreeCalls() == 0;
+  }
+
+  /** Returns whether a record waits for an asynchronous call, which no barrier may pass. */
+  public boolean hasCalls() {
+    return asyncCalls != null && asyncCalls.hasCalls();
+  }
+
+  /** Returns how many records can start their asynchronous calls at once. */
+  public int countFreeCalls() {
+    return asyncCalls == null ? Integer.MAX_VALUE : asyncCalls.countFreeCalls();
   }
 
   /** Returns the slowest channel of a shuffle that is out of credit, or null. */
@@ -169,13 +185,23 @@ public final class OperatorChain {
 
   void drainBacklogs() {
     for (ShuffleWriter<?> writer : writers) writer.drainBacklog();
+    if (asyncCalls != null && asyncCalls.emitResults())
+      sendProgress(ExchangeMessage.Progress.NO_BARRIER, asyncCalls.getAnnouncedProgress());
   }
 
   /** Sends all that is buffered, and then the watermarks and an optional barrier. */
   public void sendProgress(long barrier, long watermark, Pace pace) {
+    sentPace = pace;
+    sendProgress(barrier, new AsyncCalls.Progress(watermark, position.frontier));
+  }
+
+  private void sendProgress(long barrier, AsyncCalls.Progress announced) {
     latch.checkNoFailure();
     groupingsByNode.values().forEach(GroupingOperator::flushGroups);
-    for (ShuffleWriter<?> writer : writers) writer.sendProgress(barrier, watermark, pace);
+    AsyncCalls.Progress progress =
+        asyncCalls == null ? announced : asyncCalls.limitProgress(announced);
+    for (ShuffleWriter<?> writer : writers)
+      writer.sendProgress(barrier, progress.watermark(), progress.frontier(), sentPace);
     if (barrier != ExchangeMessage.Progress.NO_BARRIER) stagers.forEach(OutputStager::closeRows);
   }
 
@@ -202,6 +228,7 @@ public final class OperatorChain {
           (Operator<Object>)
               switch (getNodes().get(nodeIndex)) {
                 case FunctionNode<?, ?> node -> createFunctionOperator(node, nodeIndex);
+                case AsyncNode<?, ?> node -> createAsyncOperator(node, nodeIndex);
                 case CombinerNode<?> node -> createCombinerOperator(node, nodeIndex);
                 case SummationNode<?> node ->
                     new SummationOperator<>(
@@ -234,6 +261,13 @@ public final class OperatorChain {
       }
       latch.checkNoFailure();
     };
+  }
+
+  private <T, R> Operator<T> createAsyncOperator(AsyncNode<T, R> node, int nodeIndex) {
+    Operator<Object> consumer = connectConsumers(new Port(nodeIndex, null));
+    if (asyncCalls == null)
+      asyncCalls = new AsyncCalls(position, environment.platform().scheduler(), resultListener);
+    return asyncCalls.createOperator(node, consumer);
   }
 
   @SuppressWarnings("unchecked") // The pipeline builder has checked the record types.

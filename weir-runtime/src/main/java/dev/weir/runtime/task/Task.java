@@ -58,7 +58,7 @@ public abstract class Task {
     this.environment = environment;
     this.stage = stage;
     this.task = task;
-    chain = new OperatorChain(environment, stage, task);
+    chain = new OperatorChain(environment, stage, task, this::wakeUp);
     position = chain.getPosition();
     meter = chain.getMeter();
     checkpoint = environment.layout().firstCheckpoint();

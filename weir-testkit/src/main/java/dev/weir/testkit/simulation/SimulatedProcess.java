@@ -2,6 +2,8 @@ package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.platform.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,8 @@ public final class SimulatedProcess implements Scheduler {
   private static final long BASE_EPOCH_MILLIS = 1_800_000_000_000L;
 
   private static final long MAX_DISPATCH_NANOS = 200_000;
+
+  private static final long MAX_CALL_NANOS = 50_000_000;
 
   private static final long RUN_NANOS = 25_000_000;
   private static final long SLOW_DELAY_NANOS = 3_000_000_000L;
@@ -146,6 +150,16 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public void scheduleAction(Duration delay, Runnable action) {
     loop.scheduleAction(this, delay.toNanos() + drawDispatchNanos(), action);
+  }
+
+  /** Waits for the call in real time, and delivers its outcome after a random virtual delay. */
+  @Override
+  public <T> CompletableFuture<T> watchCall(CompletionStage<T> call, Duration timeout) {
+    CompletableFuture<T> outcome = Scheduler.super.watchCall(call, timeout);
+    var _ = outcome.handle((_, _) -> true).join();
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    dispatchAction(MAX_CALL_NANOS, () -> delay.complete(true));
+    return delay.thenCompose(_ -> outcome);
   }
 
   @Override

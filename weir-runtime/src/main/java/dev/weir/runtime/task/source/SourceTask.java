@@ -210,7 +210,10 @@ public final class SourceTask<T> extends Task {
       isTableStartDue = false;
       outputs.emitRecord(SourceNode.TABLE_START, SourceNode.TABLE_START);
     }
-    if (environment.gate().isTriggered(checkpoint)) injectBarrier();
+    if (environment.gate().isTriggered(checkpoint)) {
+      if (chain.hasCalls()) return false;
+      injectBarrier();
+    }
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
     if (isOutageDue) {
@@ -282,7 +285,7 @@ public final class SourceTask<T> extends Task {
     long startByteCount = chain.countShuffledBytes();
     int count;
     try {
-      int maxCount = computeReadCount(cursor);
+      int maxCount = Math.min(computeReadCount(cursor), chain.countFreeCalls());
       count =
           cursor.readRecords(
               openReader, sequencer == null ? maxCount : sequencer.beginRead(maxCount));
