@@ -38,3 +38,6 @@ Only the chosen options were built. The others were rejected by reasoning.
 - After the loss of the metadata, a partial Kafka commit of a job that combines checkpoints is not repaired, because only the record had its range.
 - A planned restart of such a job publishes before it switches, not meanwhile.
 - `weir state inspect` verifies the staged rows of only the checkpoints that the record lists.
+
+**An upgrade that removed a sink that was down stopped all sinks.** It took its last checkpoint and waited for that sink without a limit, and the same command with `--drop-saved` counted as equal and joined it.
+The upgrade now takes no savepoint while such a sink fails, and is refused after 30 s. Two requests are equal only if they drop the same names.

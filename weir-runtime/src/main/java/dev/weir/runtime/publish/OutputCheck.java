@@ -63,7 +63,7 @@ public final class OutputCheck {
             .orElseThrow(
                 () ->
                     new JobHaltedException(
-                        "The output %s is ahead of the state: it has checkpoint %d, and the state has published %d. Use the job's latest state, or a new output and state."
+                        "The output %s is ahead of the state: it has checkpoint %d, and the state has published %d. Use the job's latest state, or a new output and state. The output of a removed sink cannot be used again."
                             .formatted(output, commit.checkpoint(), published)));
     if (!Objects.equals(commit.checkpointId(), expected.checkpointId())) {
       throw new JobHaltedException(

@@ -322,6 +322,31 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void refusesRemovalOfSinkThatIsDownWhileOthersContinue() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          startOutage(run, lake);
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          run.sinksByWorkingDirectory.put("/without", new Sinks(run.job.getSink()));
+
+          JobSubmission submission = run.operator.createSubmission(3, "/without", null);
+          assertThatThrownBy(
+                  () ->
+                      run.client.sendRequest(
+                          control -> control.upgradeJob(submission), Duration.ofMinutes(1)))
+              .hasMessageContaining("add --drop-saved sink:accounts");
+          assertThat(run.getJobStatus().lagMillis()).isLessThan(10_000);
+          upgradeJob(run, "/without", "sink:accounts");
+
+          run.waitForOutputOfReadableInput();
+          assertThat(run.getJobStatus().sinks())
+              .extracting(SinkStatus::name)
+              .containsExactly("default");
+        });
+  }
+
+  @Test
   void abandonsUnpublishedRowsOnlyByName() {
     runWithLake(
         _ -> {},

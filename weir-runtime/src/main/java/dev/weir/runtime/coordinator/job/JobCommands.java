@@ -90,7 +90,7 @@ public final class JobCommands {
     boolean hasState = record.configuration() != null;
     if (hasState && startPoint != null && !startPoint.toOrigin().equals(record.origin()))
       throw createOriginRefusal(record);
-    if (isTargetPending(record, configuration, startPoint))
+    if (isTargetPending(record, configuration, submission, startPoint))
       return record.withJoinedRequest(tag.id());
     JobState state = record.goal().state();
     if (controller.isActive()
@@ -118,7 +118,7 @@ public final class JobCommands {
     return runWithConfiguration(
         submission,
         (record, configuration) -> {
-          if (isTargetPending(record, configuration, null))
+          if (isTargetPending(record, configuration, submission, null))
             return record.withJoinedRequest(tag.id());
           checkNotWithdrawn(record.spec());
           if (!controller.isActive() || !record.goal().state().isActive())
@@ -303,10 +303,14 @@ public final class JobCommands {
   }
 
   private static boolean isTargetPending(
-      JobRecord record, Configuration configuration, @Nullable StartPoint startPoint) {
+      JobRecord record,
+      Configuration configuration,
+      JobSubmission submission,
+      @Nullable StartPoint startPoint) {
     Target target = record.spec().target();
     return target != null
         && target.configuration().equals(configuration)
+        && Set.copyOf(target.droppedNames()).equals(Set.copyOf(submission.droppedNames()))
         && Optional.ofNullable(target.startPoint())
             .map(StartPoint::toOrigin)
             .equals(Optional.ofNullable(startPoint).map(StartPoint::toOrigin));

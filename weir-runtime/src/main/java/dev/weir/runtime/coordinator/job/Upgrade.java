@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
+import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
@@ -25,7 +26,7 @@ final class Upgrade {
   static final String NOT_RUNNING_MESSAGE =
       "The job is not running; pass the changes to weir resume";
 
-  /** How long an upgrade waits for missing workers. This covers the restart of a worker. */
+  /** How long an upgrade waits for missing workers or a sink. This covers a restart. */
   private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
 
   private enum Step {
@@ -44,6 +45,7 @@ final class Upgrade {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Step step = Step.CHECKING;
   private int shortageTickCount;
+  private int outageTickCount;
   private List<String> savedParameterNames = List.of();
 
   Upgrade(JobController controller, JobSpec.Target target) {
@@ -100,7 +102,7 @@ final class Upgrade {
   }
 
   void advanceStep(AttemptController attempt) {
-    if (result.isDone()) return;
+    if (result.isDone() || !checkChangedSinks(attempt)) return;
     if (step == Step.CHECKING) {
       job.manifests()
           .findManifest(job.getRecord().checkpoints().saved())
@@ -124,6 +126,27 @@ final class Upgrade {
                     if (failure != null) result.completeExceptionally(failure);
                   });
     }
+  }
+
+  /**
+   * Returns whether the sinks that must publish the savepoint are available, and refuses if one
+   * stays down. The job's other sinks would otherwise stand still for as long.
+   */
+  private boolean checkChangedSinks(AttemptController attempt) {
+    Optional<Publications> publications =
+        attempt.findPublications().filter(_ -> job.getRecord().checkpoints().sinks().size() > 1);
+    for (String sink : trial.listChangedSinks()) {
+      Optional<String> outage = publications.flatMap(current -> current.findOutage(sink));
+      if (outage.isEmpty()) continue;
+      if (++outageTickCount >= MAX_SHORTAGE_TICKS)
+        result.completeExceptionally(
+            RequestException.createRefusal(
+                "The sink %1$s must publish its rows before the upgrade changes it. Repeat the command when it is available, or, if the upgrade removes it, add --drop-saved sink:%1$s to discard them. It fails with: %2$s"
+                    .formatted(sink, outage.get())));
+      return false;
+    }
+    outageTickCount = 0;
+    return true;
   }
 
   /**
