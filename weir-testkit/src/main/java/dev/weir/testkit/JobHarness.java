@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -45,8 +46,8 @@ public final class JobHarness {
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RUN_TIMEOUT = Duration.ofHours(1);
-  private static final ClusterSettings CLUSTER =
-      new ClusterSettings(2, 3, 1, 64 << 20, 0, 64 << 20);
+  private static final int WORKER_COUNT = 3;
+  private static final Duration RESCALE_DELAY = Duration.ofSeconds(3);
 
   /** The checkpoint during which a worker always crashes: some state is saved, and some is not. */
   private static final int CRASHED_CHECKPOINT = 4;
@@ -55,6 +56,8 @@ public final class JobHarness {
   private final Map<String, String> flags = new TreeMap<>();
   private final Map<String, TestInput<?>> inputsByFlag = new TreeMap<>();
   private int parallelism = 3;
+  private long stateMemoryBytes = 64 << 20;
+  private OptionalInt finalParallelism = OptionalInt.empty();
   private OptionalLong failureSeed = OptionalLong.empty();
 
   private JobHarness(BiFunction<JobArguments, TestConnectors, Pipeline> builder) {
@@ -90,6 +93,18 @@ public final class JobHarness {
     return this;
   }
 
+  /** Rescales the job to {@code taskCount} tasks while it reads the input of {@link TestInput}s. */
+  public JobHarness withRescale(int taskCount) {
+    finalParallelism = OptionalInt.of(taskCount);
+    return this;
+  }
+
+  /** Sets each worker's memory for state. The default is 64 MiB. */
+  public JobHarness withStateMemory(long byteCount) {
+    stateMemoryBytes = byteCount;
+    return this;
+  }
+
   /**
    * Crashes a worker in the middle of a checkpoint, and adds the crashes, pauses, network cuts and
    * storage faults that {@code seed} selects.
@@ -107,7 +122,9 @@ public final class JobHarness {
    */
   public JobResult runJob() {
     EventLoop loop = new EventLoop(failureSeed.orElse(0), false);
-    try (SimulatedCluster cluster = new SimulatedCluster(loop, CLUSTER)) {
+    ClusterSettings machines =
+        new ClusterSettings(2, WORKER_COUNT, 1, stateMemoryBytes, 0, 64 << 20);
+    try (SimulatedCluster cluster = new SimulatedCluster(loop, machines)) {
       TestConnectors connectors = new TestConnectors(cluster, inputsByFlag);
       Job job = new BoundJob(builder, connectors);
       JobDefinition definition =
@@ -145,13 +162,13 @@ public final class JobHarness {
         () ->
             client
                 .findStatus()
-                .filter(status -> status.workers().size() == CLUSTER.workerCount())
+                .filter(status -> status.workers().size() == WORKER_COUNT)
                 .isPresent(),
         REQUEST_TIMEOUT);
     client.sendRequest(control -> control.submitJob(submission), REQUEST_TIMEOUT);
     if (failureSeed.isPresent()) {
       FaultInjector injector = new FaultInjector(cluster);
-      int uploadsPerCheckpoint = Math.min(parallelism, CLUSTER.workerCount());
+      int uploadsPerCheckpoint = Math.min(parallelism, WORKER_COUNT);
       // Random faults start after the crash. Earlier ones could delay the first save until the
       // input has ended, so that no state is ever restored.
       injector.crashAtStep(
@@ -159,12 +176,33 @@ public final class JobHarness {
           CRASHED_CHECKPOINT * uploadsPerCheckpoint,
           () -> injector.startFaults(TestConnectors.INPUT_DURATION));
     }
+    finalParallelism.ifPresent(taskCount -> rescaleJob(client, loop, taskCount));
     while (true) {
       Optional<JobStatus> status = client.findJobStatus(JOB_NAME);
       if (status.isPresent() && !status.get().state().isActive()) return status.get();
       if (loop.getNanos() > RUN_TIMEOUT.toNanos()) {
         throw new AssertionError(
             "The job did not finish in %s of virtual time: %s".formatted(RUN_TIMEOUT, status));
+      }
+      loop.sleepFor(CHECKPOINT_INTERVAL.toNanos());
+    }
+  }
+
+  /** Repeats the request until it is confirmed. A job that has halted needs none. */
+  private static void rescaleJob(ClusterClient client, EventLoop loop, int taskCount) {
+    loop.sleepFor(RESCALE_DELAY.toNanos());
+    while (loop.getNanos() < RUN_TIMEOUT.toNanos()) {
+      JobStatus status = client.findJobStatus(JOB_NAME).orElse(null);
+      if (status != null) {
+        if (status.settings().parallelism() == taskCount || status.state() == JobState.HALTED)
+          return;
+        if (!status.state().isActive())
+          throw new AssertionError("The job ended before its rescale to taskCount=" + taskCount);
+        try {
+          client.sendRequest(control -> control.rescaleJob(JOB_NAME, taskCount), REQUEST_TIMEOUT);
+        } catch (RequestException refusal) {
+          if (refusal.getReason() == RequestException.Reason.REFUSED) throw refusal;
+        }
       }
       loop.sleepFor(CHECKPOINT_INTERVAL.toNanos());
     }

@@ -1,4 +1,4 @@
-/** Queries 3, 5, 8 and 11 of the Nexmark benchmark, over the events of an auction site. */
+/** The queries of the Nexmark benchmark, over the events of an auction site. */
 @NullMarked
 package dev.weir.examples.nexmark;
 

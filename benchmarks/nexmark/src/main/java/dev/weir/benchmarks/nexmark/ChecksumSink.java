@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weir.api.ConnectorFactory;
 import dev.weir.api.JobArguments;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Column;
@@ -16,17 +17,31 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The output {@code checksum://}, which prints the {@link RowChecksum} total at each commit. It is
- * neither durable nor fenced, so it serves only a run in one process without failures.
+ * The output {@code checksum://}, which prints the {@link RowChecksum} total of the current rows at
+ * each commit, and {@code checksum://discard}, which reads no row. It is neither durable nor
+ * fenced, so it serves only a run in one process without failures.
  */
 public final class ChecksumSink implements Sink {
   private static final AtomicReference<CommitRecord> LAST_COMMIT = new AtomicReference<>();
+
+  private static final Map<Long, Long> ROW_HASHES_BY_KEY_HASH = new ConcurrentHashMap<>();
+
+  /** The key hash of a row of an append stream. */
+  private static final long NO_KEY = 0;
+
+  private final boolean isDiscarding;
+
+  private ChecksumSink(boolean isDiscarding) {
+    this.isDiscarding = isDiscarding;
+  }
 
   /** Registers the scheme. */
   public static final class Factory implements ConnectorFactory {
@@ -37,7 +52,7 @@ public final class ChecksumSink implements Sink {
 
     @Override
     public Sink createSink(String location, JobArguments arguments) {
-      return new ChecksumSink();
+      return new ChecksumSink(location.endsWith("discard"));
     }
   }
 
@@ -59,12 +74,19 @@ public final class ChecksumSink implements Sink {
   @Override
   public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
     return new ChunkEncoder<>() {
-      private RowChecksum chunk = new RowChecksum();
+      private final RowChecksum hasher = new RowChecksum();
+      private final ByteArrayOutput chunk = new ByteArrayOutput(1024);
 
       @Override
       public void appendRow(T row) {
-        for (Column<T> column : stream.format().columns()) {
-          chunk.addColumn(
+        if (isDiscarding) return;
+        chunk.writeLong(stream.isUpsert() ? hashColumns(stream.keyColumns(), row) : NO_KEY);
+        chunk.writeLong(hashColumns(stream.format().columns(), row));
+      }
+
+      private long hashColumns(List<Column<T>> columns, T row) {
+        for (Column<T> column : columns) {
+          hasher.addColumn(
               switch (column) {
                 case Column.OfLong<T> number -> number.getter().applyAsLong(row);
                 case Column.OfString<T> text -> text.getter().apply(row).hashCode();
@@ -72,20 +94,21 @@ public final class ChecksumSink implements Sink {
                     throw new IllegalArgumentException("Unsupported column " + column.name());
               });
         }
-        chunk.finishRow();
+        return hasher.takeRowHash();
       }
 
       @Override
       public int getBufferedByteCount() {
-        return 2 * Long.BYTES;
+        return 1 + chunk.getLength();
       }
 
+      /** Ends with a zero byte, so that no chunk is empty. */
       @Override
       public byte[] finishChunk() {
-        ByteBuffer bytes =
-            ByteBuffer.allocate(2 * Long.BYTES).putLong(chunk.rowCount).putLong(chunk.checksum);
-        chunk = new RowChecksum();
-        return bytes.array();
+        chunk.writeByte(0);
+        byte[] bytes = chunk.toByteArray();
+        chunk.truncateTo(0);
+        return bytes;
       }
     };
   }
@@ -111,10 +134,19 @@ public final class ChecksumSink implements Sink {
   private record Transaction(CommitRecord commit) implements SinkTransaction {
     @Override
     public void writeShard(Shard shard, ChunkIterator chunks) throws IOException {
+      RowChecksum change = new RowChecksum();
       for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
-        ByteBuffer bytes = ByteBuffer.wrap(chunk);
-        RowChecksum.addToTotal(bytes.getLong(), bytes.getLong());
+        ByteBuffer bytes = ByteBuffer.wrap(chunk).order(ByteOrder.LITTLE_ENDIAN);
+        while (bytes.remaining() > 1) {
+          long keyHash = bytes.getLong();
+          long rowHash = bytes.getLong();
+          change.addRow(rowHash, 1);
+          Long replacedHash =
+              keyHash == NO_KEY ? null : ROW_HASHES_BY_KEY_HASH.put(keyHash, rowHash);
+          if (replacedHash != null) change.addRow(replacedHash, -1);
+        }
       }
+      RowChecksum.addToTotal(change.rowCount, change.checksum);
     }
 
     @Override

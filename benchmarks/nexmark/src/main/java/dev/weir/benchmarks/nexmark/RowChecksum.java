@@ -13,10 +13,17 @@ final class RowChecksum {
     rowHash = product ^ (product >>> 29);
   }
 
-  void finishRow() {
-    checksum += rowHash;
+  /** Returns the hash of the columns since the last call. */
+  long takeRowHash() {
+    long hash = rowHash;
     rowHash = 0;
-    rowCount++;
+    return hash;
+  }
+
+  /** Adds a row, or removes it if {@code sign} is -1. */
+  void addRow(long hash, int sign) {
+    checksum += sign * hash;
+    rowCount += sign;
   }
 
   static synchronized void addToTotal(long rowCount, long checksum) {

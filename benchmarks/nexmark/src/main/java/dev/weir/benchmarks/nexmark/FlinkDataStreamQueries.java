@@ -41,7 +41,7 @@ import org.apache.flink.util.OutputTag;
  * Events are projected to longs and tuples before a shuffle, so Kryo serializes nothing.
  */
 @SuppressWarnings("SameNameButDifferent") // Each Flink function has its own Context.
-final class FlinkQueries {
+final class FlinkDataStreamQueries {
   private static final Duration SIZE = Duration.ofSeconds(10);
   private static final Duration SLIDE = Duration.ofSeconds(2);
   private static final Set<String> STATES = Set.of("OR", "ID", "CA");
@@ -51,7 +51,7 @@ final class FlinkQueries {
   private static final OutputTag<Tuple4<Long, String, String, String>> PERSONS =
       new OutputTag<>("persons", PERSON_TYPE);
 
-  private FlinkQueries() {}
+  private FlinkDataStreamQueries() {}
 
   static DataStream<? extends Tuple> addQuery(String query, DataStream<Event> events) {
     return switch (query) {
