@@ -3,9 +3,6 @@
  * (acks=all); the leader alone acknowledges the others, so a new leader may lack them. Requests and
  * responses get lost, and a lost request may arrive at any later time.
  *
- * WITH_OPENING_BATCH lets the leader alone acknowledge the first batch too. A log may then start at
- * a later batch, and the transaction must fail.
- *
  * Each NO_* macro removes one guard; model/check lists the property that must then fail.
  */
 #ifndef MAX_EPOCH
@@ -28,21 +25,7 @@
 #ifdef NO_FIRST_BATCH_ALONE
 #define WINDOW_END (confirmedCount + WINDOW_COUNT)
 #else
-#define WINDOW_END (confirmedCount == 0 && !isFirstAcknowledged -> 1 : confirmedCount + WINDOW_COUNT)
-#endif
-
-#ifdef WITH_OPENING_BATCH
-#define IS_OPENING_BATCH (everSentCount == 0)
-#define MAY_START_LATER true
-#else
-#define IS_OPENING_BATCH false
-#define MAY_START_LATER false
-#endif
-
-#ifdef NO_ROW_COUNT_CHECK
-#define HAS_ROW_COUNT true
-#else
-#define HAS_ROW_COUNT (leaderLength - firstSequence == MAX_NUMBER)
+#define WINDOW_END (confirmedCount == 0 -> 1 : confirmedCount + WINDOW_COUNT)
 #endif
 
 #ifdef NO_LAST_BATCH_CONFIRMATION
@@ -54,13 +37,10 @@
 #define check(property, condition) property = (condition); assert(property)
 hidden byte LogInOrder, RetrySucceeds, WrittenIsReplicated, NothingPublished;
 
-/* A log that is not empty has the batches from firstSequence up to its length. */
-byte firstSequence, leaderLength, replicaLength, leaderEpoch = 1;
-bool hasUnnoticedLoss;
+byte leaderLength, replicaLength, leaderEpoch = 1;
 
 /* The writer keeps the batches from confirmedCount on. */
 byte confirmedCount, sentCount, everSentCount;
-bool isFirstAcknowledged;
 short delayedSequence = -1;
 chan requests = [MAX_IN_FLIGHT_COUNT] of { byte, bool };
 
@@ -69,12 +49,9 @@ inline appendBatch(sequence, isAccepted) {
   isAccepted = true;
   if
   :: leaderLength == 0 || sequence == leaderLength ->
-     check(LogInOrder, MAY_START_LATER || sequence == leaderLength);
-     firstSequence = (leaderLength == 0 -> sequence : firstSequence);
-     leaderLength = sequence + 1
+     check(LogInOrder, sequence == leaderLength); leaderLength++
   :: else ->
-     isAccepted = firstSequence <= sequence && sequence < leaderLength &&
-                  sequence + DEDUPLICATED_COUNT >= leaderLength
+     isAccepted = sequence < leaderLength && sequence + DEDUPLICATED_COUNT >= leaderLength
   fi
 }
 
@@ -94,7 +71,7 @@ inline closeConnection() {
 #else
   sentCount = (confirmedCount == 0 -> 0 : sentCount); /* It has dropped the others. */
 #endif
-  isFirstAcknowledged = false; sequence = 0; awaitsReplicas = false
+  sequence = 0; awaitsReplicas = false
 }
 
 active proctype Partition() {
@@ -103,8 +80,7 @@ active proctype Partition() {
   do
   :: d_step { /* Send a batch. */
        nfull(requests) && sentCount < MAX_NUMBER && sentCount < WINDOW_END ->
-       awaitsReplicas = !IS_OPENING_BATCH &&
-                        (sentCount == 0 || sentCount < everSentCount || IS_LAST_BATCH ||
+       awaitsReplicas = (sentCount == 0 || sentCount < everSentCount || IS_LAST_BATCH ||
                          sentCount == WINDOW_END - 1);
        requests!sentCount, awaitsReplicas;
        sentCount++;
@@ -115,13 +91,12 @@ active proctype Partition() {
        requests?sequence, awaitsReplicas;
        if
        :: appendBatch(sequence, isAccepted);
-          check(RetrySucceeds, isAccepted || firstSequence > 0 || hasUnnoticedLoss);
-          isAccepted; /* Otherwise the transaction has failed. */
+          check(RetrySucceeds, isAccepted);
           if
           :: awaitsReplicas ->
              replicaLength = (sequence >= replicaLength -> sequence + 1 : replicaLength);
              confirmedCount = sequence + 1
-          :: !awaitsReplicas -> isFirstAcknowledged = (confirmedCount == 0)
+          :: !awaitsReplicas
           :: closeConnection() /* The response is lost. */
           fi
 #ifdef NO_FIRST_BATCH_ALONE
@@ -135,22 +110,12 @@ active proctype Partition() {
        delayedSequence >= 0 ->
        appendBatch(delayedSequence, isAccepted); delayedSequence = -1; isAccepted = false
      }
-  :: d_step { replicaLength < leaderLength ->
-       replicaLength = (replicaLength == 0 -> firstSequence : replicaLength) + 1
-     }
+  :: d_step { replicaLength < leaderLength -> replicaLength++ }
   :: atomic { /* A replica becomes the leader. */
-       leaderEpoch < MAX_EPOCH -> leaderEpoch++; leaderLength = replicaLength;
-       firstSequence = (leaderLength == 0 -> 0 : firstSequence); closeConnection()
+       leaderEpoch < MAX_EPOCH -> leaderEpoch++; leaderLength = replicaLength; closeConnection()
      }
-#ifdef WITH_OPENING_BATCH
-  :: d_step { /* The leader is deposed, truncates its log and is elected again, between requests. */
-       leaderEpoch < MAX_EPOCH && replicaLength == 0 ->
-       leaderEpoch++; leaderLength = 0; firstSequence = 0; hasUnnoticedLoss = true
-     }
-#endif
-  :: d_step { /* The writer reports the shard as written, and the commit counts its rows. */
-       sentCount == MAX_NUMBER && empty(requests) && (firstSequence == 0 || HAS_ROW_COUNT) ->
-       check(LogInOrder, firstSequence == 0);
+  :: d_step { /* The writer reports the shard as written. */
+       sentCount == MAX_NUMBER && empty(requests) ->
        check(WrittenIsReplicated, replicaLength == MAX_NUMBER);
 #ifdef EXPECT_PROGRESS
        check(NothingPublished, false)

@@ -61,7 +61,7 @@ public final class KafkaSinkBenchmark {
   private static final Map<String, String> DEFAULT_OPTIONS =
       Map.ofEntries(
           Map.entry("writer", "direct"),
-          Map.entry("compression", "lz4"),
+          Map.entry("compression", "auto"),
           Map.entry("brokers", "3"),
           Map.entry("delay-millis", "0"),
           Map.entry("megabytes-per-second", "0"),

@@ -159,7 +159,8 @@ public final class KafkaSink implements Sink {
       List<TopicPartition> partitions = OutputTopic.listPartitions(topics.values());
       new CommittedRecordReader(client).readLogEnds(partitions);
       checkBrokerLinks(client, partitions);
-      NativeCodecs.PROCESS.loadCodec(settings.compression().type().id);
+      NativeCodecs.PROCESS.loadCodec(
+          settings.chooseCompression(client.getBrokerCount(), topics.values()).type().id);
       for (OutputTopic topic : topics.values()) {
         NativeCodecs.PROCESS.loadAwaitedCodecs(topic.name());
       }
@@ -213,18 +214,20 @@ public final class KafkaSink implements Sink {
    */
   @Override
   public void warmUpWriter() throws IOException {
-    if (!IS_WARMED_UP.getAndSet(true)) EncoderWarmUp.encodeSampleRows(settings.compression());
     try (RetryingClient client = createClient()) {
       List<Node> brokers = new ArrayList<>(settings.location().cluster().listBrokers());
       Collections.shuffle(brokers);
       client.getBrokerClient().setKnownBrokers(brokers);
-      var _ =
+      MetadataResponse metadata =
           client
               .getBrokerClient()
               .executeOnAnyBroker(
                   new MetadataRequest.Builder(List.of(settings.getCommitsTopicName()), false),
                   MetadataResponse.class,
                   RetryingClient.REQUEST_TIMEOUT);
+      if (!IS_WARMED_UP.getAndSet(true))
+        EncoderWarmUp.encodeSampleRows(
+            settings.chooseCompression(metadata.brokers().size(), List.of()));
     }
   }
 

@@ -265,6 +265,23 @@ class ChunkFormatTest {
     assertThat(records).isEqualTo(describeBatches(List.of(chunk), 1 << 20, Compression.NONE));
   }
 
+  /** A follower fetches 1 MiB at a time, and discards an incomplete batch at the end. */
+  @Example
+  void fillsFollowerFetchWithRowsThatCompressWell() throws IOException {
+    Random random = new Random(1);
+    ChunkEncoder<Row> encoder = createEncoder(List.of());
+    for (int count = 0; count < 200_000; count++)
+      encoder.appendRow(new Row(random.nextLong(), "a".repeat(40)));
+    BatchIterator batches =
+        new BatchIterator(
+            new ArrayDeque<>(List.of(encoder.finishChunk()))::poll,
+            new OutputTopic("topic", 1, 1 << 20, false),
+            Compression.zstd().level(1).build());
+
+    assertThat(batches.readBatch().limit()).isBetween(900 << 10, 1 << 20);
+    assertThat(batches.readBatch().limit()).isBetween(900 << 10, 1 << 20);
+  }
+
   /** A worker ignores a failure of the warm-up. */
   @Example
   void warmsUpWithBothCompressions() throws IOException {

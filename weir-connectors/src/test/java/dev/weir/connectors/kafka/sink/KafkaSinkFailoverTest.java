@@ -14,6 +14,10 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +33,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -186,6 +192,35 @@ class KafkaSinkFailoverTest {
         transaction.commitTransaction();
         assertThatThrownBy(() -> output.writeShards(writer, 2, 0, 1))
             .isInstanceOf(FencedException.class);
+      }
+    }
+    output.assertPublished(1);
+  }
+
+  /** The writer has never asked for metadata, so only the handle can tell it the codec. */
+  @Test
+  void compressesReplicatedRowsWithZstd() throws IOException {
+    TestOutput output = createOutput("direct", PASSWORD);
+    output.prepareStreams();
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 1);
+      try (ShardWriter writer =
+          output.createSink().openWriter(transaction.getSharedHandle().orElseThrow())) {
+        output.writeShards(writer, 1, 1, SHARDS.size());
+      }
+      transaction.commitTransaction();
+    }
+    KafkaLocation location =
+        KafkaLocation.parseLocation(
+            "kafka://" + cluster.getBootstrapServers() + "/" + output.prefix);
+    try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
+      for (Shard shard : SHARDS) {
+        TopicPartition partition = new TopicPartition(output.prefix + ".rows", shard.index());
+        assertThat(
+                new CommittedRecordReader(client)
+                    .readUncommittedBatch(partition, 0)
+                    .compressionType())
+            .isEqualTo(CompressionType.ZSTD);
       }
     }
     output.assertPublished(1);

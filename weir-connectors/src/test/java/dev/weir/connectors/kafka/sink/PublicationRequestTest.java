@@ -38,10 +38,10 @@ import org.junit.jupiter.api.Test;
 
 /** The requests of a publication, and batches that only the leader has acknowledged. */
 class PublicationRequestTest extends TransactionLogFixture {
-  /** About 8 MB, in chunks of about 50 KB that LZ4 cannot compress. */
-  private static final List<List<Row>> LARGE_SHARD = generateChunks(160);
+  /** About 9 MB, in chunks of about 50 KB that LZ4 cannot compress. */
+  private static final List<List<Row>> LARGE_SHARD = generateChunks(180);
 
-  private static final List<List<Row>> TWO_BATCH_SHARD = LARGE_SHARD.subList(0, 25);
+  private static final List<List<Row>> THREE_BATCH_SHARD = LARGE_SHARD.subList(0, 50);
 
   @AfterEach
   void resetProxy() {
@@ -75,65 +75,53 @@ class PublicationRequestTest extends TransactionLogFixture {
   }
 
   @Test
-  void repeatsOnlySmallOpeningBatchAndAwaitsReplicasOnce() throws IOException {
-    TestOutput output = createProxiedOutput(createOutput("opening", "direct"));
-    List<Integer> requestSizes = new CopyOnWriteArrayList<>();
+  void awaitsReplicasOnlyForFirstAndLastBatch() throws IOException {
+    TestOutput output = createProxiedOutput(createOutput("acks", "direct"));
     List<Integer> acksValues = new CopyOnWriteArrayList<>();
     try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction = beginTransaction(session, TWO_BATCH_SHARD);
+      SinkTransaction transaction = beginTransaction(session, THREE_BATCH_SHARD);
       proxy.setProduceResponder(
           request -> {
             acksValues.add((int) request.acks());
-            requestSizes.add(
-                request
-                    .data()
-                    .topicData()
-                    .iterator()
-                    .next()
-                    .partitionData()
-                    .getFirst()
-                    .records()
-                    .sizeInBytes());
             return acksValues.size() <= 2 ? Errors.NOT_ENOUGH_REPLICAS : null;
           });
-      transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, TWO_BATCH_SHARD));
+      transaction.writeShard(SHARDS.getFirst(), output.stageRows(1, THREE_BATCH_SHARD));
       proxy.setProduceResponder(null);
       transaction.commitTransaction();
     }
-    assertThat(requestSizes.subList(0, 3)).allMatch(size -> size < 16 << 10);
-    assertThat(acksValues.subList(0, acksValues.size() - 1)).containsOnly(1);
-    assertThat(acksValues).endsWith(-1);
-    assertOnlyRows(output, TWO_BATCH_SHARD);
+    // The first batch is sent three times.
+    assertThat(acksValues).containsExactly(-1, -1, -1, 1, -1);
+    assertOnlyRows(output, THREE_BATCH_SHARD);
   }
 
-  /** A leader that is deposed and elected again can lose a batch and keep its connections. */
+  /** A leader without the first batch accepts any sequence number. */
   @Test
-  void commitsNothingAfterUnnoticedLossOfOpeningBatch() throws IOException {
+  void commitsNothingAfterUnnoticedLossOfFirstBatch() throws IOException {
     TestOutput output = createProxiedOutput(createOutput("unnoticed", "direct"));
     try (SinkSession session = output.openSession(1)) {
-      SinkTransaction transaction = beginTransaction(session, TWO_BATCH_SHARD);
+      SinkTransaction transaction = beginTransaction(session, THREE_BATCH_SHARD);
       AtomicInteger requestCount = new AtomicInteger();
       proxy.setProduceResponder(_ -> requestCount.getAndIncrement() == 0 ? Errors.NONE : null);
-      assertThatThrownBy(() -> publishRows(output, transaction, TWO_BATCH_SHARD))
+      assertThatThrownBy(() -> publishRows(output, transaction, THREE_BATCH_SHARD))
           .isInstanceOf(IOException.class);
     }
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.getLastCommit()).isEmpty();
-      publishRows(output, beginTransaction(session, TWO_BATCH_SHARD), TWO_BATCH_SHARD);
+      publishRows(output, beginTransaction(session, THREE_BATCH_SHARD), THREE_BATCH_SHARD);
     }
-    assertOnlyRows(output, TWO_BATCH_SHARD);
+    assertOnlyRows(output, THREE_BATCH_SHARD);
   }
 
   /**
-   * The power fails while three outputs write. The first loses all batches, of which none is
-   * confirmed. The second loses all after the five that are confirmed. The third loses one of those
+   * The power fails while three outputs write. The first loses all batches after the one that is
+   * confirmed. The second loses all after the six that are confirmed. The third loses one of those
    * too, as an unsynced topic may.
    */
   @Test
   void repeatsAcknowledgedBatchesAfterPowerLoss() throws Exception {
     List<TestOutput> outputs = new ArrayList<>();
-    List<Integer> keptBatchCounts = List.of(0, 5, 4);
-    List<Integer> minBatchCounts = List.of(2, 6, 6);
+    List<Integer> keptBatchCounts = List.of(1, 6, 5);
+    List<Integer> minBatchCounts = List.of(3, 7, 7);
     for (int index = 0; index < 3; index++) outputs.add(createOutput("power" + index, "direct"));
     CyclicBarrier powerLoss =
         new CyclicBarrier(outputs.size(), () -> restartWithBatchCounts(outputs, keptBatchCounts));
@@ -205,15 +193,11 @@ class PublicationRequestTest extends TransactionLogFixture {
         .toList();
   }
 
-  /** Begins a shared transaction, as the engine does. */
   private static SinkTransaction beginTransaction(SinkSession session, List<List<Row>> chunks)
       throws IOException {
-    SinkTransaction transaction =
-        session.beginTransaction(
-            TestOutput.createCommit(1),
-            Map.of(SHARDS.getFirst(), chunks.stream().mapToLong(List::size).sum()));
-    assertThat(transaction.getSharedHandle()).isPresent();
-    return transaction;
+    return session.beginTransaction(
+        TestOutput.createCommit(1),
+        Map.of(SHARDS.getFirst(), chunks.stream().mapToLong(List::size).sum()));
   }
 
   private static void publishRows(

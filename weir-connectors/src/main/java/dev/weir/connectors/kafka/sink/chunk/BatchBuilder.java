@@ -165,7 +165,7 @@ public final class BatchBuilder implements AutoCloseable {
     return block.getLength() >= fullBlockBytes;
   }
 
-  /** Compresses all records, and returns whether the batch is then less than half full. */
+  /** Compresses all records, and returns whether over a 64th of the target size is then free. */
   boolean flushAndCheckRoom() {
     compressBlock();
     try {
@@ -175,7 +175,7 @@ public final class BatchBuilder implements AutoCloseable {
     }
     flushedByteCount = completedByteCount;
     addCompletedBytes(0);
-    return batch.position() < targetBytes / 2 && !isFull();
+    return batch.position() < targetBytes - targetBytes / 64 && !isFull();
   }
 
   int getRecordCount() {

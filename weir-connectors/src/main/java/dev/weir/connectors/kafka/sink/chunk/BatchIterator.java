@@ -22,7 +22,8 @@ public final class BatchIterator {
   /** The room for the row that fills a batch, so that few batches need a split. */
   private static final int MAX_MARGIN_BYTES = 64 << 10;
 
-  private static final int MAX_UNCOMPRESSED_BYTES = 4 << 20;
+  /** Weir's Kafka source reads at least 12 MiB, whatever its heap. */
+  private static final int MAX_UNCOMPRESSED_BYTES = 8 << 20;
 
   /** A bound on the headers of a batch and of its compressed stream. */
   private static final int MAX_HEADER_BYTES = 150;
@@ -54,11 +55,9 @@ public final class BatchIterator {
     if (readyBatches.isEmpty() && hasInput()) {
       NativeCodecs.PROCESS.loadCodec(compression.type().id);
       try (BatchBuilder builder = createBuilder()) {
-        // A lowered limit rises only after batches near it, so it needs their exact size.
-        boolean isLimited = maxBatchBytes.getAsInt() < MAX_BATCH_BYTES;
         do {
           while (!builder.isFull() && hasInput()) appendInput(builder);
-        } while (isLimited && builder.isFull() && builder.flushAndCheckRoom());
+        } while (builder.isFull() && builder.flushAndCheckRoom());
         enqueueWithinLimit(builder);
       }
     }

@@ -106,7 +106,7 @@ final class Lz4RecordEncoder {
     long prefix =
         Varints.encodeVarint(length, lengthBytes)
             | (Varints.encodeVarint(offsetDelta, offsetDeltaBytes) << (fixedBytes * Byte.SIZE));
-    int prefixBytes = fixedBytes + offsetDeltaBytes; // At most 8, for a batch of up to 4 MiB.
+    int prefixBytes = fixedBytes + offsetDeltaBytes; // At most 8, for a batch of up to 8 MiB.
     LittleEndian.putLong(
         bytes, keyOffset - Long.BYTES, prefix << ((Long.BYTES - prefixBytes) * Byte.SIZE));
     long valueLength = Varints.encodeVarint(valueBytes, valueLengthBytes);

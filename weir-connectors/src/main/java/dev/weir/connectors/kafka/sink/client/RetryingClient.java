@@ -60,6 +60,7 @@ public final class RetryingClient implements AutoCloseable {
   private final Map<TopicPartition, Node> leadersByPartition = new HashMap<>();
   private final Map<TopicPartition, Integer> leaderEpochsByPartition = new HashMap<>();
   private final Map<String, Node> coordinatorsByTransactionalId = new HashMap<>();
+  private int brokerCount;
   private long nextSlowLogNanos = System.nanoTime();
 
   public RetryingClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
@@ -135,6 +136,11 @@ public final class RetryingClient implements AutoCloseable {
     return Map.copyOf(leadersByPartition);
   }
 
+  /** Returns the count of live brokers at the last {@link #fetchMetadata}, or 0 before it. */
+  public int getBrokerCount() {
+    return brokerCount;
+  }
+
   /** Takes the result of another client's {@link #getKnownLeaders}, until a request fails. */
   public void addLeaders(Map<TopicPartition, Node> leaders) {
     leadersByPartition.putAll(leaders);
@@ -204,6 +210,7 @@ public final class RetryingClient implements AutoCloseable {
         isWriteOnly
             ? client.fetchMetadata(topicNames, REQUEST_TIMEOUT)
             : client.fetchConfirmedMetadata(topicNames, REQUEST_TIMEOUT);
+    brokerCount = metadata.brokers().size();
     for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
       for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
         partition.leaderEpoch.ifPresent(

@@ -5,15 +5,17 @@ import dev.weir.api.JobArguments;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 
 /** The location and flags of a Kafka output. */
 public record SinkSettings(
     KafkaLocation location,
     KafkaClientConfig clientConfig,
     WriterType writerType,
-    Compression compression,
+    Optional<CompressionType> compressionType,
     Optional<Integer> partitionCount,
     Duration transactionTimeout,
     SyncMode syncMode,
@@ -67,7 +69,7 @@ public record SinkSettings(
         location,
         clientConfig,
         arguments.getSetting("kafka-writer", "direct", SinkSettings::parseWriterType),
-        arguments.getSetting("kafka-compression", "lz4", SinkSettings::parseCompression),
+        arguments.getSetting("kafka-compression", "auto", SinkSettings::parseCompression),
         arguments.getSetting("output-partitions", "auto", SinkSettings::parsePartitionCount),
         // The default is the brokers' default maximum. A long timeout delays no reader, because the
         // next session aborts an abandoned transaction.
@@ -92,7 +94,7 @@ public record SinkSettings(
         location,
         clientConfig,
         writerType,
-        compression,
+        compressionType,
         partitionCount,
         transactionTimeout,
         isSynced ? SyncMode.ON : SyncMode.OFF,
@@ -123,6 +125,24 @@ public record SinkSettings(
     return brokerCount * Math.min(maxCount / brokerCount, PARTITIONS_PER_BROKER);
   }
 
+  /**
+   * Returns the codec for {@code topics} in a cluster of {@code brokerCount}. zstd needs less than
+   * half the bytes of LZ4, and over twice its CPU time. That pays if brokers replicate the batches
+   * unchanged, because the slowest one's transfers limit a publication (journal/slow-broker.md).
+   */
+  public Compression chooseCompression(int brokerCount, Collection<OutputTopic> topics) {
+    boolean prefersZstd = brokerCount > 1 && topics.stream().noneMatch(OutputTopic::isRecompressed);
+    return createCompression(
+        compressionType.orElse(prefersZstd ? CompressionType.ZSTD : CompressionType.LZ4));
+  }
+
+  /** Returns the codec of {@code type}. The next levels of zstd gain nothing on short rows. */
+  public static Compression createCompression(CompressionType type) {
+    return type == CompressionType.ZSTD
+        ? Compression.zstd().level(1).build()
+        : Compression.of(type).build();
+  }
+
   private static SyncMode parseSyncMode(String text) {
     return switch (text) {
       case "auto" -> SyncMode.AUTO;
@@ -140,15 +160,12 @@ public record SinkSettings(
     };
   }
 
-  /**
-   * With zstd, rows take 40% fewer bytes on the network and in the brokers. It is off because it
-   * takes more CPU time; turn it on if those limit the publication. See journal/window-close.md.
-   */
-  private static Compression parseCompression(String text) {
+  private static Optional<CompressionType> parseCompression(String text) {
     return switch (text) {
-      case "lz4" -> Compression.lz4().build();
-      case "zstd" -> Compression.zstd().level(1).build();
-      default -> throw new IllegalArgumentException("expected lz4 or zstd");
+      case "auto" -> Optional.empty();
+      case "lz4" -> Optional.of(CompressionType.LZ4);
+      case "zstd" -> Optional.of(CompressionType.ZSTD);
+      default -> throw new IllegalArgumentException("expected auto, lz4 or zstd");
     };
   }
 

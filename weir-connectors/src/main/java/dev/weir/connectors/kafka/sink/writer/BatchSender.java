@@ -64,22 +64,15 @@ public final class BatchSender implements AutoCloseable {
     return slowServer;
   }
 
-  /**
-   * Implements {@link TransactionalWriter#writeChunks} for {@code transaction}.
-   *
-   * @param isShared whether other workers may write to the transaction at the same time
-   */
+  /** Implements {@link TransactionalWriter#writeChunks} for {@code transaction}. */
   Map<Shard, Long> writeChunks(
-      TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard, boolean isShared)
-      throws IOException {
+      TransactionHandle transaction, Map<Shard, ChunkIterator> chunksByShard) throws IOException {
     RetryingClient client = acquireClient();
     try {
       // Within a transaction, the client's own look-ups are newer than the handle.
       if (!transaction.producer().equals(producersByClient.put(client, transaction.producer())))
         client.addLeaders(transaction.leaders());
-      ProducePipeline pipeline =
-          new ProducePipeline(
-              client, transaction, chunksByShard, settings.compression(), sizeLimit, isShared);
+      ProducePipeline pipeline = new ProducePipeline(client, transaction, chunksByShard, sizeLimit);
       Map<Shard, Long> firstOffsets = pipeline.writeChunks();
       slowServer = pipeline.findSlowBroker();
       return firstOffsets;

@@ -13,15 +13,16 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 
 /** Sends whole batches without the stock producer. Other workers can write to its transactions. */
 public final class DirectWriter implements TransactionalWriter {
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
+  private final Compression compression;
   private final BatchSender sender;
   private final RetryingClient client;
   private volatile Map<TopicPartition, Node> leaders = Map.of();
-  private volatile boolean isShared;
 
   /** {@code coordinator} has a producer epoch that no transaction has used. */
   public DirectWriter(
@@ -33,6 +34,7 @@ public final class DirectWriter implements TransactionalWriter {
     this.client = client;
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
+    compression = settings.chooseCompression(client.getBrokerCount(), topicsByStream.values());
     sender = new BatchSender(settings, sizeLimit);
   }
 
@@ -46,7 +48,7 @@ public final class DirectWriter implements TransactionalWriter {
 
   @Override
   public Map<Shard, Long> writeChunks(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
-    return sender.writeChunks(getHandle(), chunksByShard, isShared);
+    return sender.writeChunks(getHandle(), chunksByShard);
   }
 
   @Override
@@ -71,7 +73,6 @@ public final class DirectWriter implements TransactionalWriter {
 
   @Override
   public Optional<byte[]> getSharedHandle() {
-    isShared = true;
     return Optional.of(getHandle().encodeHandle());
   }
 
@@ -92,6 +93,10 @@ public final class DirectWriter implements TransactionalWriter {
 
   private TransactionHandle getHandle() {
     return new TransactionHandle(
-        coordinator.getTransactionalId(), coordinator.getProducer(), topicsByStream, leaders);
+        coordinator.getTransactionalId(),
+        coordinator.getProducer(),
+        compression,
+        topicsByStream,
+        leaders);
   }
 }

@@ -25,7 +25,6 @@ import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -45,9 +44,7 @@ import org.jspecify.annotations.Nullable;
  * replicas <em>confirms</em> them (model/produce.pml).
  *
  * <p>A leader verifies a partition's first batch with the transaction coordinator, and refuses it
- * if another writer's first batch arrives meanwhile. So a large shard of a shared transaction
- * starts with a small <em>opening</em> batch, which is cheap to repeat. If a new leader lacks it
- * and accepts the next, the commit's count of the rows fails.
+ * if another writer's first batch arrives meanwhile. Only that batch is then sent again.
  *
  * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch is kept
  * until it is confirmed, and has the same sequence number when it is sent again. No more batches of
@@ -72,11 +69,6 @@ final class ProducePipeline {
           MAX_UNACKNOWLEDGED_COUNT,
           DEDUPLICATED_COUNT);
 
-  /** The staged bytes above which a shard has an opening batch. */
-  private static final int LARGE_SHARD_BYTES = 128 << 10;
-
-  private static final int OPENING_BATCH_BYTES = 8 << 10;
-
   private final RetryingClient client;
   private final TransactionHandle transaction;
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
@@ -97,7 +89,6 @@ final class ProducePipeline {
   private final class PartitionQueue {
     final Shard shard;
     final BatchIterator batches;
-    final boolean hasOpeningBatch;
 
     /**
      * Sealed batches, oldest first. Of the first {@link #sentCount}, all but {@link
@@ -116,29 +107,15 @@ final class ProducePipeline {
     long firstOffset = -1;
     boolean isFirstConfirmed;
 
-    PartitionQueue(Shard shard, ChunkIterator source, Compression compression, boolean isShared)
-        throws IOException {
+    PartitionQueue(Shard shard, BatchIterator batches) {
       this.shard = shard;
-      OutputTopic topic = transaction.getTopic(shard);
-      PrefetchedChunks chunks = new PrefetchedChunks(source);
-      hasOpeningBatch =
-          isShared
-              && Math.min(topic.maxMessageBytes(), sizeLimit.getLimitBytes()) > LARGE_SHARD_BYTES
-              && chunks.exceedsBytes(LARGE_SHARD_BYTES);
-      batches = new BatchIterator(chunks, topic, compression, this::getMaxBatchBytes);
-    }
-
-    int getMaxBatchBytes() {
-      return hasOpeningBatch && unconfirmedBatches.isEmpty() && !isFirstConfirmed
-          ? OPENING_BATCH_BYTES
-          : sizeLimit.getLimitBytes();
+      this.batches = batches;
     }
 
     boolean canReadBatch() {
-      int maxCount = hasOpeningBatch ? MAX_UNCONFIRMED_COUNT : getWindowCount();
       return !hasReadLastBatch
           && unconfirmedBatches.size()
-              < Math.min(maxCount, acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
+              < Math.min(getWindowCount(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
     }
 
     void readBatch() throws IOException {
@@ -156,16 +133,12 @@ final class ProducePipeline {
      * second batch after refusing or losing the first. The first batch therefore travels alone.
      */
     int getWindowCount() {
-      return isFirstAccepted() ? MAX_UNCONFIRMED_COUNT : 1;
-    }
-
-    boolean isFirstAccepted() {
-      return isFirstConfirmed || acknowledgedCount > 0;
+      return isFirstConfirmed ? MAX_UNCONFIRMED_COUNT : 1;
     }
 
     boolean canSendBatch() {
-      return sentCount < Math.min(unconfirmedBatches.size(), getWindowCount())
-          && sentCount < acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT;
+      return sentCount
+          < Math.min(unconfirmedBatches.size(), acknowledgedCount + MAX_UNACKNOWLEDGED_COUNT);
     }
 
     /**
@@ -174,14 +147,14 @@ final class ProducePipeline {
      */
     boolean needsConfirmation() {
       return sentCount < repeatedCount
-          || (sentCount == getWindowCount() - 1 && (isFirstAccepted() || !hasOpeningBatch))
+          || sentCount == getWindowCount() - 1
           || (hasReadLastBatch && sentCount == unconfirmedBatches.size() - 1);
     }
 
     void recordAcknowledgement(long baseOffset, boolean isConfirmation) {
-      if (!isFirstAccepted()) firstOffset = baseOffset;
       acknowledgedCount++;
       if (!isConfirmation) return;
+      if (!isFirstConfirmed) firstOffset = baseOffset;
       isFirstConfirmed = true;
       unconfirmedBatches.subList(0, acknowledgedCount).clear();
       sentCount -= acknowledgedCount;
@@ -201,20 +174,21 @@ final class ProducePipeline {
       RetryingClient client,
       TransactionHandle transaction,
       Map<Shard, ChunkIterator> chunksByShard,
-      Compression compression,
-      BatchSizeLimit sizeLimit,
-      boolean isShared)
-      throws IOException {
+      BatchSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
     sizeLimit.recordTransaction(transaction.producer());
     this.client = client;
     this.transaction = transaction;
-    for (Map.Entry<Shard, ChunkIterator> chunks : chunksByShard.entrySet()) {
-      Shard shard = chunks.getKey();
-      queues.put(
-          transaction.getTopic(shard).getPartition(shard.index()),
-          new PartitionQueue(shard, chunks.getValue(), compression, isShared));
-    }
+    chunksByShard.forEach(
+        (shard, chunks) -> {
+          OutputTopic topic = transaction.getTopic(shard);
+          queues.put(
+              topic.getPartition(shard.index()),
+              new PartitionQueue(
+                  shard,
+                  new BatchIterator(
+                      chunks, topic, transaction.compression(), sizeLimit::getLimitBytes)));
+        });
   }
 
   /**
@@ -287,7 +261,7 @@ final class ProducePipeline {
         if (result.errorCode() == Errors.NONE.code()) {
           queue.recordAcknowledgement(result.baseOffset(), request.awaitsReplicas());
         } else if (result.errorCode() == Errors.NOT_ENOUGH_REPLICAS.code()
-            && !queue.isFirstAccepted()) {
+            && !queue.isFirstConfirmed) {
           queue.sentCount = 0; // It was not appended, and no other batch is in flight.
           refusal = result;
         } else {

@@ -36,6 +36,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -57,6 +58,7 @@ public final class ProducerWriter implements TransactionalWriter {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   private final SinkSettings settings;
+  private final Compression compression;
   private final RetryingClient client;
   private final TransactionCoordinatorClient coordinator;
   private final Map<String, OutputTopic> topicsByStream;
@@ -76,6 +78,7 @@ public final class ProducerWriter implements TransactionalWriter {
       SessionContext context)
       throws IOException {
     this.settings = settings;
+    compression = settings.chooseCompression(client.getBrokerCount(), topicsByStream.values());
     this.client = client;
     this.coordinator = coordinator;
     this.topicsByStream = topicsByStream;
@@ -119,7 +122,7 @@ public final class ProducerWriter implements TransactionalWriter {
   private long writeShard(Shard shard, ChunkIterator chunks) throws IOException {
     OutputTopic topic = Objects.requireNonNull(topicsByStream.get(shard.stream()), shard.stream());
     // It detects a row above the topic's limit, with the same message for both writers.
-    BatchIterator batches = new BatchIterator(chunks, topic, settings.compression());
+    BatchIterator batches = new BatchIterator(chunks, topic, compression);
     AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
     AtomicLong firstOffset = new AtomicLong(-1);
     KafkaProducer<byte[], byte[]> current = producer;
@@ -279,7 +282,7 @@ public final class ProducerWriter implements TransactionalWriter {
                       ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG,
                       timeoutFactor * (int) RetryingClient.REQUEST_TIMEOUT.toMillis());
                   properties.putIfAbsent(
-                      ProducerConfig.COMPRESSION_TYPE_CONFIG, settings.compression().type().name);
+                      ProducerConfig.COMPRESSION_TYPE_CONFIG, compression.type().name);
                   properties.putIfAbsent(
                       ProducerConfig.BATCH_SIZE_CONFIG,
                       Math.min(MAX_BATCH_BYTES, maxMessageBytes / 2));

@@ -31,7 +31,7 @@ public final class SharedTransactionWriter implements ShardWriter {
 
   @Override
   public void writeShards(Map<Shard, ChunkIterator> chunksByShard) throws IOException {
-    sender.writeChunks(transaction, chunksByShard, /* isShared= */ true);
+    sender.writeChunks(transaction, chunksByShard);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
+import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 
 /**
  * All that a worker needs to write shards of an open transaction. It holds no secret.
@@ -23,9 +26,10 @@ import org.apache.kafka.common.TopicPartition;
 public record TransactionHandle(
     String transactionalId,
     ProducerIdentity producer,
+    Compression compression,
     Map<String, OutputTopic> topicsByStream,
     Map<TopicPartition, Node> leaders) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   byte[] encodeHandle() {
     ByteArrayOutput output = new ByteArrayOutput(256);
@@ -33,6 +37,7 @@ public record TransactionHandle(
     output.writeString(transactionalId);
     output.writeLong(producer.id());
     output.writeInt(producer.epoch());
+    output.writeInt(compression.type().id);
     output.writeInt(topicsByStream.size());
     topicsByStream.forEach(
         (stream, topic) -> {
@@ -83,6 +88,8 @@ public record TransactionHandle(
     }
     String transactionalId = input.readString();
     ProducerIdentity producer = new ProducerIdentity(input.readLong(), (short) input.readInt());
+    Compression compression =
+        SinkSettings.createCompression(CompressionType.forId(input.readInt()));
     Map<String, OutputTopic> topicsByStream = new HashMap<>();
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       topicsByStream.put(
@@ -90,7 +97,8 @@ public record TransactionHandle(
           new OutputTopic(
               input.readString(), input.readInt(), input.readInt(), input.readInt() == 1));
     }
-    return new TransactionHandle(transactionalId, producer, topicsByStream, readLeaders(input));
+    return new TransactionHandle(
+        transactionalId, producer, compression, topicsByStream, readLeaders(input));
   }
 
   OutputTopic getTopic(Shard shard) {
