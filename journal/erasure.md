@@ -29,3 +29,6 @@ It now waits until a saved checkpoint has passed the end offsets that the reader
 it decides only for a source without end offsets. For files, that means the last checkpoint. A refusal during a backlog was rejected, because the job can continue correctly.
 
 **A key with NUL or an unpaired surrogate** reached PostgreSQL's `jsonb` in the commit record, so a saved checkpoint could never be published. The commit record now has the key's escaped text.
+
+The first gate missed three cases, all found by a test on real brokers: a record behind an open transaction, a partition that was added seconds earlier, and a repeated command that joined the older gate.
+An end before an open transaction now counts only once it has passed all that was known after the command, a check for new partitions must follow the command, and equal erasures do not join.

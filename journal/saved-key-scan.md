@@ -34,4 +34,4 @@ The verifier instead reads the keys of the scan's checkpoints first, 8 bytes for
 **A later function counted the scan's records twice.** A function whose `processSavedKey` emits to its main output also feeds every other consumer of that output, and those have their own saved state.
 A line in the guide said so, which left the default unsafe. Dropping the records would be wrong for a function without state, and whether a function is idempotent cannot be known.
 So the job halts when such a record reaches a keyed function, a window or a group, other than the shuffle of an upsert stream, unless the job has called `forwardSavedKeys()`.
-The check exists only in attempts that start with pending keys, so steady state pays nothing. A checkpoint callback that a full scan requests is not checked: it is the function's ordinary callback.
+The check exists only in attempts that start with pending keys, so steady state pays nothing. The first version left out a checkpoint callback that the scan requests, and a fork counted 200 for 100 through it. Such keys are now marked if the function feeds other state.

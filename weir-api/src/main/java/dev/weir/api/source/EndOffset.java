@@ -13,6 +13,9 @@ public record EndOffset(int partition, long offset, long ageMillis, boolean awai
   /** The offset of a partition whose end the reader has not learned yet. */
   public static final long UNKNOWN_OFFSET = -1;
 
+  /** For this long, a reader that has caught up may report the age 0 for the end that it knows. */
+  public static final long MAX_CURRENT_AGE_MILLIS = 6_000;
+
   /** Creates an end that awaits no transaction. */
   public EndOffset(int partition, long offset, long ageMillis) {
     this(partition, offset, ageMillis, false);

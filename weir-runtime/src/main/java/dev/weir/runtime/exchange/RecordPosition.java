@@ -31,7 +31,7 @@ public final class RecordPosition {
 
   /**
    * True in {@link dev.weir.api.KeyedFunction#processSavedKey}, and in a checkpoint callback that
-   * only the scan for an added sink has requested.
+   * only the scan has requested.
    */
   public boolean isInSavedKey;
 

@@ -53,8 +53,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   private @Nullable SavedKeyScan savedKeys;
   private final SavedKeyRouting savedKeyRouting;
   private final List<String> appendStreams;
+  private final boolean feedsOtherState;
 
-  /** The keys whose checkpoint callback only the scan for an added sink has requested. */
+  /** The keys whose checkpoint callback only the scan has requested, if that can matter. */
   private final Set<ByteBuffer> scanMarkedKeys = new HashSet<>();
 
   /** The key that the latest barrier has erased, whose due callback must not run. */
@@ -82,6 +83,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     this.deferred = deferred;
     savedKeyRouting = chain.createSavedKeyRouting();
     appendStreams = savedKeyRouting.listAppendStreams(nodeIndex);
+    feedsOtherState = savedKeyRouting.feedsOtherState(nodeIndex);
     chain.setKeyedContext(this);
     try {
       function = node.factory().apply(new LatchedStateRegistry(store, latch));
@@ -396,7 +398,9 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
         throw new IllegalStateException(
             "processCheckpoint and processErasure must not call requestCheckpointCallback");
       boolean isNewMark = store.markSelectedKey();
-      if (!savedKeyRouting.isInPartialScan()) removeScanMark();
+      boolean isForScan =
+          position.isInSavedKey && (feedsOtherState || savedKeyRouting.isInPartialScan());
+      if (!isForScan) removeScanMark();
       else if (isNewMark) scanMarkedKeys.add(ByteBuffer.wrap(encodeKey()));
       return isNewMark;
     } catch (Throwable thrown) {

@@ -14,6 +14,7 @@ import dev.weir.runtime.operator.Operator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the records of a {@link SavedKeyScan} out of the state of other functions, and those for an
@@ -48,7 +49,7 @@ final class SavedKeyRouting {
     }
     Node node = nodes.get(nodeIndex);
     if (node instanceof OutputNode<?>) return operator;
-    boolean acceptsRepeats = UpsertShuffle.isShuffleName(node.name()) || isForwarded(nodeIndex);
+    boolean acceptsRepeats = acceptsRepeats(nodeIndex);
     List<String> appendStreams = listAppendStreams(nodeIndex);
     String action = "emits a record to \"%s\"".formatted(node.name());
     return record -> {
@@ -60,6 +61,25 @@ final class SavedKeyRouting {
       operator.processRecord(record);
       position.isInSavedKey = isInSavedKey;
     };
+  }
+
+  /** Returns whether a scan's record of the node at {@code nodeIndex} can halt the job. */
+  boolean feedsOtherState(int nodeIndex) {
+    return IntStream.range(nodeIndex + 1, nodes.size())
+        .filter(
+            index ->
+                nodes.get(index).inputs().stream().anyMatch(port -> port.nodeIndex() == nodeIndex))
+        .anyMatch(
+            index ->
+                switch (nodes.get(index)) {
+                  case OutputNode<?> _ -> false;
+                  case FunctionNode<?, ?> _ -> feedsOtherState(index);
+                  default -> !acceptsRepeats(index);
+                });
+  }
+
+  private boolean acceptsRepeats(int nodeIndex) {
+    return UpsertShuffle.isShuffleName(nodes.get(nodeIndex).name()) || isForwarded(nodeIndex);
   }
 
   private static JobHaltedException createRepeatHalt(String action) {

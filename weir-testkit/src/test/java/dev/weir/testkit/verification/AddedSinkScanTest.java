@@ -15,6 +15,7 @@ import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -24,6 +25,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,7 +56,9 @@ final class AddedSinkScanTest {
     /** Through a function that counts its records, and writes only upserts. */
     COUNTER,
     /** From the scan of the counter alone, which corrects the previous path. */
-    COUNTER_SCAN
+    COUNTER_SCAN,
+    /** As {@link #COUNTER}, from a checkpoint callback. */
+    CALLBACK_TO_COUNTER
   }
 
   private final EventLoop loop = new EventLoop(1, false);
@@ -95,7 +99,7 @@ final class AddedSinkScanTest {
     @Override
     public void processSavedKey(KeyedContext<Long, Row> context) {
       switch (path) {
-        case CHECKPOINT_CALLBACK -> context.requestCheckpointCallback();
+        case CHECKPOINT_CALLBACK, CALLBACK_TO_COUNTER -> context.requestCheckpointCallback();
         case SECOND_SCAN, COUNTER_SCAN -> {}
         case TIMER -> context.registerTimer(Long.MIN_VALUE);
         case DIRECT, SECOND_FUNCTION, SHUFFLE, COUNTER -> processCheckpoint(context);
@@ -163,6 +167,19 @@ final class AddedSinkScanTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"COUNTER", "CALLBACK_TO_COUNTER"})
+  void haltsForkBeforeCountingSavedKeysTwice(ScanPath path) {
+    runAfterStop(
+        path,
+        savepoint -> {
+          submitJob("fork", path, false, new SavepointOrigin("job", savepoint, false, false));
+          waitUntil(() -> client.findJobStatus("fork").orElseThrow().state() == JobState.HALTED);
+          assertThat(client.findJobStatus("fork").orElseThrow().message())
+              .contains("could count it twice");
+        });
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"DIRECT", "CHECKPOINT_CALLBACK", "SHUFFLE"})
   void fillsAddedSinkWithoutRepeatingAppends(ScanPath path) {
     runWithAddedSink(path, this::checkOutput);
@@ -183,6 +200,16 @@ final class AddedSinkScanTest {
   }
 
   private void runWithAddedSink(ScanPath path, Runnable script) {
+    runAfterStop(
+        path,
+        _ -> {
+          submitJob(path, true);
+          script.run();
+        });
+  }
+
+  /** {@code script} gets the savepoint of the stop. */
+  private void runAfterStop(ScanPath path, LongConsumer script) {
     try (cluster) {
       addedSink.setLocation("the added output");
       source.addPartition(CountingCluster.listEntries(0, KEY_COUNT), 0, 200);
@@ -193,9 +220,8 @@ final class AddedSinkScanTest {
             submitJob(path, false);
             waitUntil(
                 () -> CountingCluster.readRows(defaultSink, "second-rows").size() == KEY_COUNT);
-            assertThat(client.sendRequest(control -> control.stopJob("job"), TIMEOUT)).isPresent();
-            submitJob(path, true);
-            script.run();
+            script.accept(
+                client.sendRequest(control -> control.stopJob("job"), TIMEOUT).orElseThrow());
           });
     }
   }
@@ -214,14 +240,19 @@ final class AddedSinkScanTest {
   }
 
   private void submitJob(ScanPath path, boolean hasAddedSink) {
-    Map<String, String> flags = Map.of("path", path.name(), "added", String.valueOf(hasAddedSink));
+    submitJob("job", path, hasAddedSink, null);
+  }
+
+  private void submitJob(String name, ScanPath path, boolean hasAddedSink, SavepointOrigin origin) {
+    Map<String, String> flags =
+        Map.of("name", name, "path", path.name(), "added", String.valueOf(hasAddedSink));
     JobSubmission submission =
         new JobSubmission(
-            "job",
+            name,
             new JobDefinition("scan", null, flags, "/", Map.of()),
             new JobSettings(2, 1000, 1, Map.of()),
-            true,
-            null);
+            origin == null,
+            origin);
     assertThat(
             client.sendRequest(
                 control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
@@ -231,7 +262,8 @@ final class AddedSinkScanTest {
   private Pipeline buildPipeline(JobArguments arguments) {
     ScanPath path = ScanPath.valueOf(arguments.getRequiredSetting("path"));
     boolean hasAddedSink = Boolean.parseBoolean(arguments.getRequiredSetting("added"));
-    Sinks sinks = new Sinks(defaultSink);
+    Sinks sinks =
+        new Sinks(arguments.getRequiredSetting("name").equals("fork") ? addedSink : defaultSink);
     Pipeline pipeline = new Pipeline(hasAddedSink ? sinks.withSink("keys", addedSink) : sinks);
     FunctionStream<Row> first =
         pipeline
@@ -249,7 +281,7 @@ final class AddedSinkScanTest {
     second.writeAppends("second-rows", Row.class);
     switch (path) {
       case SECOND_FUNCTION, SECOND_SCAN -> second.writeUpserts("keys", Row.class, "key");
-      case COUNTER, COUNTER_SCAN ->
+      case COUNTER, COUNTER_SCAN, CALLBACK_TO_COUNTER ->
           first
               .partitionByKey(Row::key, Long.class, Row.class)
               .applyFunction("counter", CountingFunction::new)

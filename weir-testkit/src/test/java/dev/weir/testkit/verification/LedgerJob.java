@@ -130,7 +130,7 @@ final class LedgerJob {
         .getSideOutput(TOTALS)
         .writeUpserts("accounts", createFormat("account", "count", "hashes", "open"), "account");
 
-    DataStream<Transfer> transfers = accounts;
+    DataStream<Transfer> transfers = accounts.forwardSavedKeys();
     if (options.hasBypass()) {
       transfers =
           transfers.unionWith(

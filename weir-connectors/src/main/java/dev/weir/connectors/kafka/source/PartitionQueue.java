@@ -29,7 +29,7 @@ final class PartitionQueue {
   private static final long OUTAGE_DELAY_MILLIS = 1_000;
 
   /** Exceeds the longest poll of an idle partition, and the interval of its probes. */
-  private static final long MAX_CURRENT_AGE_MILLIS = 6_000;
+  private static final long MAX_CURRENT_AGE_MILLIS = EndOffset.MAX_CURRENT_AGE_MILLIS;
 
   private record Failure(String cause, long startMillis) {}
 

@@ -366,7 +366,11 @@ public final class AttemptController {
   private ErasureGate.Status computeErasureStatus(JobSpec spec, CheckpointManifest saved) {
     if (spec.erasure() == null) return ErasureGate.Status.WAITING;
     if (erasureGate == null || erasureGate.getGeneration() != spec.generation())
-      erasureGate = new ErasureGate(spec.generation());
+      erasureGate = new ErasureGate(spec.generation(), job.leader().getNanos());
+    if (!inputCheck.areSourcesCheckedSince(erasureGate.getStartNanos())) {
+      inputCheck.requestExtraCheck();
+      return ErasureGate.Status.WAITING;
+    }
     List<AttemptMetrics.InputSample> samples = getInputEnds().samples();
     return samples.size() < workers.size()
         ? ErasureGate.Status.WAITING

@@ -29,16 +29,27 @@ final class ErasureGate {
   private record Partition(String source, int index) {}
 
   private final long generation;
+  private final long startNanos;
 
   /** The clock in each worker's latest heartbeat before the command, by instance id. */
   private final Map<String, Long> earlierClocks = new HashMap<>();
 
   private final Map<String, Long> commandClocks = new HashMap<>();
   private final Set<Partition> partitionsWithEnds = new HashSet<>();
+
+  /** The first clock at which each reader had heard of its partition after the command. */
+  private final Map<Partition, Long> knownClocks = new HashMap<>();
+
   private final Map<Partition, Long> targetOffsets = new HashMap<>();
 
-  ErasureGate(long generation) {
+  /** {@code startNanos} is a time after the command, on the leader's clock. */
+  ErasureGate(long generation, long startNanos) {
+    this.startNanos = startNanos;
     this.generation = generation;
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   long getGeneration() {
@@ -80,12 +91,21 @@ final class ErasureGate {
         .forEach(
             (sourceName, ends) -> {
               for (EndOffset end : ends) {
-                Partition partition = new Partition(sourceName, end.partition());
-                partitionsWithEnds.add(partition);
-                if (end.offset() != EndOffset.UNKNOWN_OFFSET
-                    && clockMillis - end.ageMillis() >= commandMillis)
-                  targetOffsets.putIfAbsent(partition, end.offset());
+                recordEnd(
+                    new Partition(sourceName, end.partition()), end, clockMillis, commandMillis);
               }
             });
+  }
+
+  private void recordEnd(Partition partition, EndOffset end, long clockMillis, long commandMillis) {
+    partitionsWithEnds.add(partition);
+    long learnedMillis =
+        clockMillis - (end.ageMillis() == 0 ? EndOffset.MAX_CURRENT_AGE_MILLIS : end.ageMillis());
+    if (end.offset() == EndOffset.UNKNOWN_OFFSET || learnedMillis < commandMillis) return;
+    // An end before an open transaction counts once all that was known after the command precedes
+    // it.
+    long knownMillis = knownClocks.computeIfAbsent(partition, _ -> clockMillis);
+    if (!end.awaitsTransaction() || learnedMillis > knownMillis)
+      targetOffsets.putIfAbsent(partition, end.offset());
   }
 }

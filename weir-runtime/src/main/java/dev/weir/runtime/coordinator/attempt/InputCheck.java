@@ -75,6 +75,13 @@ final class InputCheck {
     passedRequestNanosBySource.merge(report.sourceName(), report.requestNanos(), Math::max);
   }
 
+  /** Returns whether each source had no added partition at some time from {@code nanos} on. */
+  boolean areSourcesCheckedSince(long nanos) {
+    return savedSources.get().stream()
+        .map(source -> passedRequestNanosBySource.get(source.name()))
+        .allMatch(requestNanos -> requestNanos != null && requestNanos - nanos >= 0);
+  }
+
   boolean areTablesChecked() {
     return savedSources.get().stream()
         .filter(SourceSnapshot::isTable)

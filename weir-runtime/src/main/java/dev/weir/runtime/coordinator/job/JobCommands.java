@@ -159,11 +159,13 @@ public final class JobCommands {
         : CompletableFuture.completedFuture(0L);
   }
 
-  /** The future gives the saved checkpoint whose barrier has erased the key. */
+  /**
+   * The future gives the saved checkpoint whose barrier has erased the key. It does not join an
+   * equal erasure, which waits only for the input that preceded its own command.
+   */
   public CompletableFuture<Long> eraseKey(Erasure erasure) {
     return runCommand(
         record -> {
-          if (erasure.equals(record.spec().erasure())) return record.withJoinedRequest(tag.id());
           if (!controller.isActive() || !record.goal().state().isActive())
             throw createRefusal(JobErasures.NOT_RUNNING_MESSAGE);
           checkNothingPending(record.spec());

@@ -211,6 +211,8 @@ public record JobStatusBuilder(
   }
 
   private String describeHealthyJob() {
+    if (job.getRecord().spec().erasure() != null)
+      return "An erasure waits until the input that preceded it is processed.";
     return monitor
         .findLimit()
         .or(monitor.getInput()::findSilence)

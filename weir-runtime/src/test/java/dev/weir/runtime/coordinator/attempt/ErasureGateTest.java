@@ -13,21 +13,35 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class ErasureGateTest {
-  private final ErasureGate gate = new ErasureGate(1);
+  private final ErasureGate gate = new ErasureGate(1, 0);
 
   @Test
-  void ignoresEndOffsetsFromBeforeTheCommand() {
-    assertThat(computeStatus(1000, new EndOffset(0, 10, 0), 10, true)).isEqualTo(Status.WAITING);
+  void ignoresEndOffsetsThatMayPrecedeTheCommand() {
+    assertThat(computeStatus(1000, new EndOffset(0, 10, 1), 10, true)).isEqualTo(Status.WAITING);
     assertThat(computeStatus(1500, new EndOffset(0, 10, 400), 10, true)).isEqualTo(Status.WAITING);
-    assertThat(computeStatus(2000, new EndOffset(0, 90, 100), 10, true))
+    assertThat(computeStatus(2000, new EndOffset(0, 10, 0), 10, true)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(2500, new EndOffset(0, 90, 100), 10, true))
         .isEqualTo(Status.NEEDS_CHECKPOINT);
   }
 
   @Test
   void opensAtTheTargetAlthoughTheJobStaysBehind() {
-    assertThat(computeStatus(1000, new EndOffset(0, 80, 0), 10, false)).isEqualTo(Status.WAITING);
-    assertThat(computeStatus(1500, new EndOffset(0, 90, 0), 89, false)).isEqualTo(Status.WAITING);
-    assertThat(computeStatus(2000, new EndOffset(0, 500, 0), 90, false)).isEqualTo(Status.OPEN);
+    assertThat(computeStatus(1000, new EndOffset(0, 70, 1), 10, false)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(1500, new EndOffset(0, 80, 1), 80, false)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(2000, new EndOffset(0, 90, 1), 89, false)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(2500, new EndOffset(0, 500, 1), 90, false)).isEqualTo(Status.OPEN);
+  }
+
+  @Test
+  void waitsForRecordsBehindAnOpenTransactionButNotForLaterOnes() {
+    assertThat(computeStatus(1000, new EndOffset(0, 10, 1), 10, true)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(1500, new EndOffset(0, 10, 1), 10, true)).isEqualTo(Status.WAITING);
+    assertThat(computeStatus(2000, new EndOffset(0, 10, 100, true), 10, true))
+        .isEqualTo(Status.WAITING);
+    assertThat(computeStatus(3000, new EndOffset(0, 10, 1100, true), 10, true))
+        .isEqualTo(Status.WAITING);
+    assertThat(computeStatus(4000, new EndOffset(0, 20, 100, true), 20, true))
+        .isEqualTo(Status.OPEN);
   }
 
   private Status computeStatus(
