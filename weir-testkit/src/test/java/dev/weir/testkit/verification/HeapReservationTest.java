@@ -141,9 +141,10 @@ final class HeapReservationTest {
         () -> {
           run.submitJob(2);
           assertRunningJobs(JOB_NAME);
-          run.cluster.restartNode("worker0", Duration.ofSeconds(30));
-          run.waitForStatus(status -> status.message().contains("waits for heap"));
-          assertThat(listTaskCounts()).containsExactly(0);
+          run.cluster.restartNode("worker0", Duration.ofSeconds(50));
+          assertWaitsForHeap();
+          run.cluster.restartNode(run.getLeaderName(), Duration.ofSeconds(1));
+          assertWaitsForHeap();
           run.waitForRows(1000);
         });
   }
@@ -194,6 +195,11 @@ final class HeapReservationTest {
           }
           assertRunningJobs("first");
           assertThat(listTaskCounts()).containsExactly(1, 1, 0);
+
+          // Only a quarantine that is still in effect leaves a worker with enough heap unused.
+          run.sendRequest(control -> control.upgradeJob(createSubmission("first", 2, 8, 1)));
+          assertRunningJobs("first");
+          assertThat(listTaskCounts()).containsExactlyInAnyOrder(2, 0, 0);
         });
   }
 
@@ -273,6 +279,13 @@ final class HeapReservationTest {
         .filteredOn(status -> status.state() == JobState.RUNNING)
         .extracting(JobStatus::name)
         .containsExactlyInAnyOrder(names);
+  }
+
+  private void assertWaitsForHeap() {
+    run.sleepFor(Duration.ofSeconds(20));
+    assertThat(run.getStatus().state()).isEqualTo(JobState.WAITING);
+    assertThat(run.getStatus().message()).contains("waits for heap", "--job-memory");
+    assertThat(listTaskCounts()).containsExactly(0);
   }
 
   private void assertPublishes(String name) {
