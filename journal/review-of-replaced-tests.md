@@ -126,3 +126,19 @@ The independent tests of these fixes reviewed their tests too.
 | `NullRecordTest` lost its cases of [an undone fix](bug-null-from-row-format-deletes-row.md) | The expected failure covers one of the two. The test of a deliberate deletion is back |
 | `old-stray-record-deleted` is an expected failure again | Its fix was undone |
 | The test of a comma in a `.tsv` file of one column is an expected failure | Its fix was undone |
+
+## The redesigns up to 7c68a8a9
+
+A developer who wrote none of the changes read the history of these tests. Restored checks pass on unchanged code.
+
+| Test | Result |
+| --- | --- |
+| `AvroSelectionTest` | Less strict, and restored for today's rule: 26 schemas under three rules, plain and in a union, optional components, exact values, and the alias. The rule itself is narrower. A record named `Charge` with a required field of `Reversal` used to halt, and is now a `Charge` if its schema lacks `Reversal`'s optional field. The manual says so |
+| `HeapReservationTest` | Less strict, and restored: the quarantine is in effect, which fails without the broken links, and a job still waits for heap under a new leader |
+| `ReadBudgetTest` | Its successor bounded requests, and another test a single read. Nothing bounded the concurrent reads of one request. `TableCheckTest` does, and fails without the limit. No test shows that a stuck check lets others pass, or that a failed one frees its share |
+| `LargeRequestTest`, `RequestIdTest` | Two cases were lost, and are restored: another job's cancel, and the repetition of an earlier stop or cancel, withdraw no queued submission. A cancel that gets 404 no longer withdraws a first submission, which its answer says |
+| `CsvAppendedHeaderTest` | Skips more joins, under the documented assumption. It had lost the line with malformed quoting and the header's cell count whose word ends with a field's name. That is restored, without a second name in the line |
+| `SavedClocksTest`, `ClockGuardTest` | As strict for the median rule. The removed cases test the halt at a first record and its deferred barrier, which are gone; the limits keep their boundary values |
+| `ClockModelTest` | The same. `reachesEndTimeOfHistory` went with the generated source of history |
+| `JobLifecycleTest` | A savepoint now waits for the sink, so the request times out. The test still asserts unpublished output, and the same refusal |
+| `SeveralSinksTest` | The savepoint during an outage moved to a test that expects its refusal. Stricter |

@@ -110,14 +110,15 @@ final class LargeRequestTest {
   /** The leader refuses a submission whose generation precedes a stop or cancel. */
   @ParameterizedTest
   @CsvSource({
-    "jobs?, cancel, 1",
-    "jobs?, stop, 1",
-    "jobs/job/upgrade?, stop, 1",
-    "jobs/job/upgrade?generation=7&, cancel, 7"
+    "jobs?, job/cancel, 1",
+    "jobs?, job/stop, 1",
+    "jobs?, other/cancel, 0",
+    "jobs/job/upgrade?, job/stop, 1",
+    "jobs/job/upgrade?generation=7&, job/cancel, 7"
   })
   void keepsGenerationAtArrivalOfQueuedSubmission(
       String pathPrefix, String operation, long expectedGeneration) throws Exception {
-    String laterPath = "/api/v1/jobs/job/" + operation;
+    String laterPath = "/api/v1/jobs/" + operation;
     fillOperationBudget();
     responses.add(sendRequest("POST", laterPath, BodyPublishers.noBody()));
     responses.getLast().get();

@@ -104,6 +104,28 @@ class CsvAppendedHeaderTest {
         .containsExactly(INVALID, formatRecord(names, List.of(lastRow.split(",")), fieldCount));
   }
 
+  /** The line has malformed quoting and the header's cell count. */
+  @Property(tries = 2_000, seed = "1")
+  void continuesAfterInvalidLineWhoseWordEndsWithName(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int fieldCount = 1 + random.nextInt(3);
+    List<String> names = generateNames(random, fieldCount);
+    String word = pickText(random, "superuser", "Hauser", "power user", "db_user", "Carole");
+    List<String> cells = new ArrayList<>();
+    if (names.size() == 2) {
+      cells.add("\"Robert \\\"Bob\\\" " + word + "\"");
+    } else {
+      cells.add(pickText(random, "\"Robert \\\"Bob\\\" Roe\"", "\"Bob\" Roe", "\"open"));
+      cells.add(word);
+    }
+    while (cells.size() < names.size()) cells.add(pickText(random, "2", "A17", "b@x", "", "N/A"));
+    Collections.shuffle(cells, random);
+    String content = generateExport(random, names, fieldCount, 0).text() + String.join(",", cells);
+    List<String> records = new ArrayList<>();
+    readRecords((content + "\n").getBytes(UTF_8), fieldCount, false, records);
+    assertThat(records).as("%s", content).containsExactly(INVALID);
+  }
+
   /** A search of all names for each cell would read 2,000 names per cell. */
   @ParameterizedTest
   @CsvSource({

@@ -118,6 +118,22 @@ final class RequestIdTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsQueuedResumeAfterRepetitionOfEarlierStopOrCancel(boolean isCancel) {
+    run.runScript(
+        () -> {
+          startJob();
+          endJob(isCancel, "end");
+          RequestTag queued = createTagWithGeneration("resume");
+          endJob(isCancel, "end");
+
+          run.sendRequest(control -> control.submitJob(SUBMISSION, queued));
+          run.sleepFor(DELAY);
+          assertThat(run.getStatus().state()).isEqualTo(JobState.RUNNING);
+        });
+  }
+
   @Test
   void refusesFirstSubmissionCancelledBeforeItsSpecIsWritten() {
     run.runScript(
