@@ -64,7 +64,7 @@ final class BarrierAligner {
   }
 
   /** No credit limits watermarks, so each one replaces a directly preceding one. */
-  private static void holdMessage(Deque<ExchangeMessage> messages, ExchangeMessage message) {
+  static void holdMessage(Deque<ExchangeMessage> messages, ExchangeMessage message) {
     if (isWatermark(message) && !messages.isEmpty() && isWatermark(messages.getLast()))
       messages.removeLast();
     messages.add(message);

@@ -1,9 +1,9 @@
 package dev.weir.runtime.exchange;
 
+import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -23,20 +23,28 @@ final class CreditLedger {
     /** The bytes that were in flight when it was sent. */
     final long inFlightByteCount;
 
+    final long[] inFlightByteCountsByTask;
+
     /** The inputs that get a credit when it completes, once for each of their own requests. */
     final List<Integer> inputs;
 
     final BitSet pendingOutputs = new BitSet();
-    private final long[] byteCounts;
-    Credit slowestCredit = new Credit(0, 0);
+
+    /** The bytes since the previous request. */
+    final long[] byteCountsByOutput;
+
+    private final long[] byteCountsByTask;
+    Credit slowestCredit = new Credit(0, 0, 0);
 
     private Request(CreditLedger ledger, long nowNanos) {
       sentNanos = nowNanos;
-      inFlightByteCount = ledger.inFlightByteCount;
+      inFlightByteCount = ledger.outputBytes.getTotalByteCount();
       inputs = List.copyOf(ledger.waitingInputs);
-      byteCounts = ledger.unrequestedByteCounts.clone();
-      for (int output = 0; output < byteCounts.length; output++)
-        pendingOutputs.set(output, byteCounts[output] > 0);
+      inFlightByteCountsByTask = ledger.taskBytes.copyByteCounts();
+      byteCountsByOutput = ledger.outputBytes.takeUnrequestedBytes();
+      byteCountsByTask = ledger.taskBytes.takeUnrequestedBytes();
+      for (int output = 0; output < byteCountsByOutput.length; output++)
+        pendingOutputs.set(output, byteCountsByOutput[output] > 0);
     }
 
     private void mergeCredit(Credit credit) {
@@ -44,25 +52,21 @@ final class CreditLedger {
     }
   }
 
-  private final long[] inFlightByteCounts;
-  private final long[] unrequestedByteCounts;
+  private final InFlightBytes outputBytes;
+  private final InFlightBytes taskBytes;
   private final List<Integer> waitingInputs = new ArrayList<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private long sentByteCount;
-  private long inFlightByteCount;
-  private long unrequestedByteCount;
 
-  CreditLedger(int outputCount) {
-    inFlightByteCounts = new long[outputCount];
-    unrequestedByteCounts = new long[outputCount];
+  CreditLedger(int outputCount, int taskCount) {
+    outputBytes = new InFlightBytes(outputCount);
+    taskBytes = new InFlightBytes(taskCount);
   }
 
-  void addBytes(int output, int byteCount) {
-    inFlightByteCounts[output] += byteCount;
-    unrequestedByteCounts[output] += byteCount;
-    sentByteCount += byteCount;
-    inFlightByteCount += byteCount;
-    unrequestedByteCount += byteCount;
+  void addBatch(int output, Batch batch) {
+    outputBytes.addBytes(output, batch.length());
+    taskBytes.addBytes(batch.receiverTask(), batch.length());
+    sentByteCount += batch.length();
   }
 
   void addWaitingInput(int input) {
@@ -77,22 +81,12 @@ final class CreditLedger {
     return sentByteCount;
   }
 
-  long getInFlightByteCount() {
-    return inFlightByteCount;
+  InFlightBytes getOutputBytes() {
+    return outputBytes;
   }
 
-  long getUnrequestedByteCount() {
-    return unrequestedByteCount;
-  }
-
-  /** Returns the in-flight bytes of the output that has most. */
-  long findMaxInFlightByteCount() {
-    return findMaximum(inFlightByteCounts);
-  }
-
-  /** Returns the unrequested bytes of the output that has most. */
-  long findMaxUnrequestedByteCount() {
-    return findMaximum(unrequestedByteCounts);
+  InFlightBytes getTaskBytes() {
+    return taskBytes;
   }
 
   /** Returns the age of the oldest incomplete request, or 0. */
@@ -105,16 +99,13 @@ final class CreditLedger {
     Request request = new Request(this, nowNanos);
     requests.addLast(request);
     waitingInputs.clear();
-    Arrays.fill(unrequestedByteCounts, 0);
-    unrequestedByteCount = 0;
     return (BitSet) request.pendingOutputs.clone();
   }
 
   /** Stops counting the unrequested bytes. */
   void forgetUnrequestedBytes() {
-    subtractBytes(unrequestedByteCounts);
-    Arrays.fill(unrequestedByteCounts, 0);
-    unrequestedByteCount = 0;
+    for (InFlightBytes bytes : List.of(outputBytes, taskBytes))
+      bytes.removeBytes(bytes.takeUnrequestedBytes());
   }
 
   /** Returns the oldest request that {@code output} has not answered. */
@@ -135,23 +126,11 @@ final class CreditLedger {
   @Nullable Request pollCompletedRequest() {
     if (requests.isEmpty() || !requests.getFirst().pendingOutputs.isEmpty()) return null;
     Request request = requests.removeFirst();
-    subtractBytes(request.byteCounts);
+    outputBytes.removeBytes(request.byteCountsByOutput);
+    taskBytes.removeBytes(request.byteCountsByTask);
     Request next = requests.peekFirst();
     // If the next one has waited only for this one, this one's queue was the cause.
     if (next != null && next.pendingOutputs.isEmpty()) next.mergeCredit(request.slowestCredit);
     return request;
-  }
-
-  private void subtractBytes(long[] byteCounts) {
-    for (int output = 0; output < byteCounts.length; output++) {
-      inFlightByteCounts[output] -= byteCounts[output];
-      inFlightByteCount -= byteCounts[output];
-    }
-  }
-
-  private static long findMaximum(long[] values) {
-    long maximum = 0;
-    for (long value : values) maximum = Math.max(maximum, value);
-    return maximum;
   }
 }

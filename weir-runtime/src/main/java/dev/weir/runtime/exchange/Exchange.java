@@ -116,25 +116,33 @@ public final class Exchange {
     };
   }
 
-  /** Returns the size of each shuffle's send window. */
-  public synchronized Map<Integer, Long> getWindowBytesByStage() {
+  /** Returns the size of each shuffle's send window, divided among the local task indexes. */
+  public synchronized Map<Integer, Long> getWindowBytesPerTaskByStage() {
     Map<Integer, Long> byteCounts = new TreeMap<>();
     shufflesByStage.forEach(
         (stage, shuffle) ->
-            byteCounts.put(stage, shuffle.getAccount().getWindow().getWindowBytes()));
+            byteCounts.put(stage, shuffle.getAccount().getWindow().getBytesPerTask()));
     return byteCounts;
   }
 
   /**
-   * Starts with the windows of an earlier attempt. From the initial size, a replay would take
-   * several round trips to be even as fast as the input.
+   * Starts the shuffle to {@code stage} with the window of an earlier attempt. From the initial
+   * size, a replay would take several round trips to be even as fast as the input. The first
+   * checkpoint waits for the replay, so it gets the credit of a triggered one.
    */
-  public synchronized void raiseWindows(Map<Integer, Long> byteCountsByStage) {
-    shufflesByStage.forEach(
-        (stage, shuffle) -> {
-          shuffle.getAccount().getWindow().raiseWindow(byteCountsByStage.getOrDefault(stage, 0L));
-          shuffle.getAccount().updateLimits(scheduler.getNanos());
-        });
+  public synchronized void inheritWindow(int stage, long bytesPerTask) {
+    Shuffle shuffle = getShuffle(stage);
+    shuffle.getAccount().getWindow().setBytesPerTask(bytesPerTask);
+    shuffle.getAccount().recordTrigger(layout.firstCheckpoint());
+    sendMessages(shuffle);
+  }
+
+  /** Gives more credit to the tasks that have yet to send the barrier of {@code checkpoint}. */
+  public synchronized void recordTrigger(long checkpoint) {
+    for (Shuffle shuffle : shufflesByStage.values()) {
+      shuffle.getAccount().recordTrigger(checkpoint);
+      sendMessages(shuffle);
+    }
   }
 
   /** Starts the timers that ask tasks to flush when barriers are rare. */
@@ -223,15 +231,14 @@ public final class Exchange {
   }
 
   synchronized void sendBatches(Shuffle shuffle, int input, List<Batch> batches) {
-    for (Batch batch : batches) shuffle.sendBatch(input, batch);
+    shuffle.sendBatches(input, batches);
     sendMessages(shuffle);
   }
 
   /** Sends {@code batches} and then {@code progress}, with no credit request between them. */
   synchronized void sendProgress(
       Shuffle shuffle, int input, List<Batch> batches, Progress progress) {
-    for (Batch batch : batches) shuffle.sendBatch(input, batch);
-    shuffle.sendProgress(input, progress);
+    shuffle.sendProgress(input, batches, progress);
     sendMessages(shuffle);
   }
 

@@ -34,8 +34,9 @@ public sealed interface ExchangeMessage {
    *
    * @param queueNanos the longest time for which the request was queued at a receiving task
    * @param slowestTask that task
+   * @param bytesPerSecond its {@link DrainRate}
    */
-  record Credit(long queueNanos, int slowestTask) implements ExchangeMessage {}
+  record Credit(long queueNanos, int slowestTask, long bytesPerSecond) implements ExchangeMessage {}
 
   /**
    * What some tasks tell the sources of ordered functions. It belongs to no shuffle.

@@ -60,6 +60,7 @@ public final class FrameCodec {
           headers.writeByte(CREDIT);
           headers.writeVarLong(credit.queueNanos());
           headers.writeVarLong(credit.slowestTask());
+          headers.writeVarLong(credit.bytesPerSecond());
         }
         case Progress progress -> {
           headers.writeByte(PROGRESS);
@@ -169,7 +170,7 @@ public final class FrameCodec {
     return switch (type) {
       case BATCH -> new Batch(readIndex(input), bytes, contentOffset, readIndex(input));
       case CREDIT_REQUEST -> new CreditRequest();
-      case CREDIT -> new Credit(input.readVarLong(), readIndex(input));
+      case CREDIT -> new Credit(input.readVarLong(), readIndex(input), input.readVarLong());
       case PROGRESS ->
           new Progress(
               input.readVarLong(),

@@ -55,7 +55,7 @@ final class Junction {
         new BatchMerger(
             outputsByTask.length,
             batch -> ports.sendMessage(outputsByTask[batch.receiverTask()], batch));
-    ledger = new CreditLedger(outputCount);
+    ledger = new CreditLedger(outputCount, outputsByTask.length);
   }
 
   BarrierAligner getAligner() {
@@ -90,7 +90,8 @@ final class Junction {
   void flushMessages() {
     isFlushDue = false;
     merger.flushBatches();
-    if (ledger.hasWaitingInputs() || (isRequestDue && ledger.getUnrequestedByteCount() > 0)) {
+    if (ledger.hasWaitingInputs()
+        || (isRequestDue && ledger.getOutputBytes().getTotalUnrequestedByteCount() > 0)) {
       ledger.openRequest(clock.getAsLong()).stream()
           .forEach(output -> ports.sendMessage(output, CREDIT_REQUEST));
       completeRequests();
@@ -110,7 +111,7 @@ final class Junction {
   private void routeMessage(int input, ExchangeMessage message) {
     switch (message) {
       case Batch batch -> {
-        ledger.addBytes(outputsByTask[batch.receiverTask()], batch.length());
+        ledger.addBatch(outputsByTask[batch.receiverTask()], batch);
         merger.addBatch(batch);
       }
       case CreditRequest _ -> {

@@ -30,6 +30,13 @@ record Routes(int workerCount, int columnCount) {
     return columnCount - 1 + Math.ceilDiv(workerCount, columnCount) - 1;
   }
 
+  /** Returns the most workers that send to one in {@code hop}. */
+  int countMaxSenders(int hop) {
+    return hop == 0
+        ? columnCount + workerCount % columnCount
+        : Math.ceilDiv(workerCount, columnCount);
+  }
+
   /** Returns where {@code worker} sends, in {@code hop}, what is meant for {@code destination}. */
   int findNextWorker(int hop, int worker, int destination) {
     if (hop > 0) return destination;

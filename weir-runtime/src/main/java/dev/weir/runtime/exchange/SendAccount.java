@@ -1,7 +1,5 @@
 package dev.weir.runtime.exchange;
 
-import dev.weir.runtime.spill.BufferBudget;
-
 /**
  * Tells the sending tasks of one worker in one shuffle when to flush and when to stop. The window
  * bounds their bytes by time, and the heap limit bounds those for each peer. Tasks read it without
@@ -11,21 +9,11 @@ import dev.weir.runtime.spill.BufferBudget;
  * that barrier, so alignment cannot deadlock.
  */
 final class SendAccount {
-  private static final int WINDOWS_PER_HEAP_LIMIT = 4;
-
-  /** The heap has room for the windows of this many shuffles. More shuffles divide that room. */
-  private static final int MAX_FULL_WINDOW_COUNT = 2;
-
-  private static final long MAX_WORKER_BYTES = 128 << 20;
-  private static final long MIN_PEER_BYTES = 16 << 10;
-  private static final long MAX_PEER_BYTES = 16 << 20;
-
   private final Junction junction;
   private final SendWindow window;
-  private final BufferBudget budget;
-  private final int workerCount;
+  private final HotReceiver hotReceiver;
+  private final HeapShares shares;
   private final int senderCount;
-  private final int shuffleCount;
 
   /** Tasks whose next barrier is at least this one must stop. */
   private volatile long firstBlockedCheckpoint = Long.MAX_VALUE;
@@ -35,19 +23,18 @@ final class SendAccount {
 
   private volatile int taskBufferBytes;
   private volatile int slowestTask;
+  private long triggeredCheckpoint;
 
   SendAccount(
       Junction junction,
       SendWindow window,
-      BufferBudget budget,
-      int workerCount,
-      int senderCount,
-      int shuffleCount) {
-    this.shuffleCount = shuffleCount;
+      HotReceiver hotReceiver,
+      HeapShares shares,
+      int senderCount) {
     this.junction = junction;
     this.window = window;
-    this.budget = budget;
-    this.workerCount = workerCount;
+    this.hotReceiver = hotReceiver;
+    this.shares = shares;
     this.senderCount = senderCount;
   }
 
@@ -74,8 +61,13 @@ final class SendAccount {
     return slowestTask;
   }
 
+  void recordTrigger(long checkpoint) {
+    triggeredCheckpoint = checkpoint;
+  }
+
   void recordCredit(CreditLedger.Request request, long nowNanos) {
     window.recordCredit(request, junction.getLedger().getSentByteCount(), nowNanos);
+    hotReceiver.recordCredit(request, nowNanos);
     slowestTask = request.slowestCredit.slowestTask();
   }
 
@@ -83,32 +75,33 @@ final class SendAccount {
   boolean updateLimits(long nowNanos) {
     CreditLedger ledger = junction.getLedger();
     long windowBytes = window.getWindowBytes();
-    // All workers may send to one.
-    long peerBytes =
-        Math.clamp(
-            Math.min(MAX_WORKER_BYTES, budget.getLimitBytes() / WINDOWS_PER_HEAP_LIMIT)
-                * MAX_FULL_WINDOW_COUNT
-                / Math.max(MAX_FULL_WINDOW_COUNT, shuffleCount)
-                / workerCount,
-            MIN_PEER_BYTES,
-            MAX_PEER_BYTES);
+    long peerBytes = shares.computePeerBytes(0);
+    long hotBytes = hotReceiver.getLimitBytes(nowNanos);
     taskBufferBytes = (int) (Math.min(windowBytes / 8, peerBytes / 2) / senderCount);
-    if (ledger.getUnrequestedByteCount() >= window.getRequestBytes()
-        || ledger.findMaxUnrequestedByteCount() >= peerBytes / 2) {
+    InFlightBytes bytes = ledger.getOutputBytes();
+    if (bytes.getTotalUnrequestedByteCount() >= window.getRequestBytes()
+        || bytes.findMaxUnrequestedByteCount() >= peerBytes / 2
+        || ledger.getTaskBytes().getUnrequestedByteCount(hotReceiver.getTask()) >= hotBytes / 3) {
       // At once: a single request for a whole window would leave the path idle for a round trip.
       junction.requestCredit();
       junction.flushMessages();
     }
 
-    long inFlightBytes = ledger.findMaxInFlightByteCount();
+    long totalBytes = bytes.getTotalByteCount();
+    long inFlightBytes = bytes.findMaxByteCount();
+    boolean isWindowFull =
+        totalBytes >= windowBytes
+            || ledger.getTaskBytes().getByteCount(hotReceiver.getTask()) >= hotBytes;
     long heldBytes = junction.getAligner().getHeldByteCount();
     long previous = firstBlockedCheckpoint;
     firstBlockedCheckpoint =
-        findFirstCheckpoint(
-            ledger.getInFlightByteCount() >= windowBytes
-                || inFlightBytes >= peerBytes
-                || ledger.measureWaitNanos(nowNanos) > window.getMaxWaitNanos(),
-            heldBytes >= Math.min(windowBytes, peerBytes));
+        Math.min(
+            isWindowFull ? triggeredCheckpoint + 1 : Long.MAX_VALUE,
+            findFirstCheckpoint(
+                totalBytes >= window.getAlignmentBytes()
+                    || inFlightBytes >= peerBytes
+                    || ledger.measureWaitNanos(nowNanos) > window.getMaxWaitNanos(),
+                heldBytes >= Math.min(windowBytes, peerBytes)));
     firstFullCheckpoint =
         findFirstCheckpoint(inFlightBytes >= 2 * peerBytes, heldBytes >= 2 * peerBytes);
     return firstBlockedCheckpoint > previous;

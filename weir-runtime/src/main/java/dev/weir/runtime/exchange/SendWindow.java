@@ -1,5 +1,6 @@
 package dev.weir.runtime.exchange;
 
+import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import java.time.Duration;
 
 /**
@@ -8,7 +9,9 @@ import java.time.Duration;
  * so the first barrier is bounded by time too. It never exceeds what the shuffle has recently
  * carried in that time, so no unused credit floods a receiver that suddenly slows down
  * (journal/exchange.md). The round trip is the longest recent one: a credit request passes many
- * workers, and any of them may be paused (journal/paused-workers.md).
+ * workers, and any of them may be paused (journal/paused-workers.md). A queue that other workers'
+ * bytes have caused counts as such a pause, because a smaller window would not shorten it
+ * (journal/backfill-credit.md).
  */
 final class SendWindow {
   /**
@@ -26,6 +29,9 @@ final class SendWindow {
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
+  /** A drain rate is noisy, and any queue that is mistaken for a round trip grows the window. */
+  private static final int DRAIN_RATE_MARGIN = 2;
+
   private static final Duration ROUND_TRIP_DECAY_TIME = Duration.ofSeconds(5);
 
   /** A combiner sends its table once in each flush period, so the peak must outlast several. */
@@ -33,16 +39,22 @@ final class SendWindow {
 
   private final DecayingMaximum peakRoundTripNanos = new DecayingMaximum(ROUND_TRIP_DECAY_TIME);
   private final DecayingMaximum peakInFlightBytes;
+  private final int localTaskCount;
+  private final int workerCount;
   private final long maxRoundTripNanos;
   private final int maxRequestCount;
   private final long targetNanos;
   private final long minBytes;
   private final long efficientBytes;
   private long windowBytes;
+  private boolean isLinkSaturated;
   private long sampleStartNanos;
   private long sampleStartByteCount;
 
-  SendWindow(int localTaskCount, int hopCount, FlushPolicy policy, long nowNanos) {
+  SendWindow(int localTaskCount, Routes routes, FlushPolicy policy, long nowNanos) {
+    this.localTaskCount = localTaskCount;
+    workerCount = routes.workerCount();
+    int hopCount = routes.countHops();
     peakInFlightBytes =
         new DecayingMaximum(policy.getFlushPeriod().multipliedBy(FLUSH_PERIODS_PER_BURST_DECAY));
     maxRoundTripNanos = hopCount * MAX_ROUND_TRIP_NANOS;
@@ -59,8 +71,22 @@ final class SendWindow {
     return windowBytes;
   }
 
-  void raiseWindow(long byteCount) {
-    windowBytes = Math.max(windowBytes, byteCount);
+  /**
+   * Returns the limit of tasks that a triggered checkpoint waits for. It needs all their records
+   * anyway, so a wait for credit would only add a round trip. A link must not fill up, though,
+   * because it carries other frames too.
+   */
+  long getAlignmentBytes() {
+    return isLinkSaturated ? windowBytes : MAX_GROWTH_FACTOR * windowBytes;
+  }
+
+  long getBytesPerTask() {
+    return windowBytes / localTaskCount;
+  }
+
+  /** With {@link #getAlignmentBytes}, the first checkpoint gets at least the initial window. */
+  void setBytesPerTask(long byteCount) {
+    windowBytes = Math.max(byteCount, INITIAL_BYTES_PER_TASK / MAX_GROWTH_FACTOR) * localTaskCount;
   }
 
   /** Returns the bytes after which credit is requested, so that several requests overlap. */
@@ -78,14 +104,16 @@ final class SendWindow {
    */
   void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
+    isLinkSaturated = delayNanos - request.slowestCredit.queueNanos() >= maxRoundTripNanos;
     long roundTripNanos =
-        Math.clamp(delayNanos - request.slowestCredit.queueNanos(), 0, maxRoundTripNanos);
+        Math.clamp(delayNanos - computeOwnQueueNanos(request), 0, maxRoundTripNanos);
     peakRoundTripNanos.addSample(roundTripNanos, nowNanos);
     peakInFlightBytes.addSample(request.inFlightByteCount, nowNanos);
     boolean isQueueShort = delayNanos - roundTripNanos < targetNanos / 2;
     if (request.sentNanos - sampleStartNanos < 0) {
       // All requests of a burst precede its first credit, and only the last one shows its size.
-      if (isQueueShort) raiseWindow(addBurstMargin(request.inFlightByteCount));
+      if (isQueueShort)
+        windowBytes = Math.max(windowBytes, addBurstMargin(request.inFlightByteCount));
       return;
     }
     double budgetNanos = (double) computeBudgetNanos(peakRoundTripNanos.getValue());
@@ -113,6 +141,19 @@ final class SendWindow {
         Math.clamp(limit, Math.max(minBytes, windowBytes / 2), windowBytes * MAX_GROWTH_FACTOR);
     sampleStartNanos = nowNanos;
     sampleStartByteCount = sentByteCount;
+  }
+
+  /**
+   * Returns the part of the slowest task's queue time that this window has to answer for: what the
+   * task would need if all workers sent it as much as this one, or as this window allows.
+   */
+  long computeOwnQueueNanos(CreditLedger.Request request) {
+    Credit credit = request.slowestCredit;
+    long[] byteCounts = request.inFlightByteCountsByTask;
+    long byteCount = Math.max(byteCounts[credit.slowestTask()], windowBytes / byteCounts.length);
+    double seconds =
+        (double) workerCount * (double) byteCount / (double) Math.max(1, credit.bytesPerSecond());
+    return Math.min(credit.queueNanos(), (long) (DRAIN_RATE_MARGIN * seconds * 1e9));
   }
 
   private static long addBurstMargin(long byteCount) {

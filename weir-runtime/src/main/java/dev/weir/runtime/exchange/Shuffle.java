@@ -4,10 +4,12 @@ import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.exchange.FrameCodec.Envelope;
+import dev.weir.runtime.platform.Timeline;
 import dev.weir.runtime.spill.BufferBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -34,10 +36,18 @@ final class Shuffle {
   /** For each hop, the workers behind the inputs of its second junction. */
   private final int[][] senders;
 
+  /** One for each output of the relay's junction, if there is one. */
+  private final List<RelayQueue> relayQueues = new ArrayList<>();
+
   private final SendAccount account;
+  private final DrainRate[] drainRates;
   private final long flushPeriodNanos;
   private long nextFlushNanos;
   private boolean hasNewCredit;
+
+  /** The input that is woken up first, which is the one after the last to use credit. */
+  private int nextInput;
+
   private volatile Pace pace = Pace.NO_BACKLOG;
 
   Shuffle(
@@ -73,16 +83,23 @@ final class Shuffle {
     FlushPolicy policy = new FlushPolicy(routes.countLinks());
     flushPeriodNanos = policy.getFlushPeriod().toNanos();
     nextFlushNanos = clock.getAsLong();
-    SendWindow window =
-        new SendWindow(localTasks.length, routes.countHops(), policy, clock.getAsLong());
+    drainRates = new DrainRate[localTasks.length];
+    Arrays.setAll(drainRates, _ -> new DrainRate(policy, clock.getAsLong()));
+    SendWindow window = new SendWindow(localTasks.length, routes, policy, clock.getAsLong());
+    HeapShares shares = new HeapShares(budget, routes, layout.countShuffles());
     account =
         new SendAccount(
             junctions.getFirst(),
             window,
-            budget,
-            routes.workerCount(),
-            countInputs(0),
-            layout.countShuffles());
+            new HotReceiver(policy, clock.getAsLong()),
+            shares,
+            countInputs(0));
+    if (receivers.length > RelayQueue.HOP) {
+      for (int peerIndex : receivers[RelayQueue.HOP]) {
+        relayQueues.add(
+            new RelayQueue(shares, message -> sendToWorker(RelayQueue.HOP, peerIndex, message)));
+      }
+    }
     account.updateLimits(clock.getAsLong());
   }
 
@@ -123,12 +140,14 @@ final class Shuffle {
         + Arrays.binarySearch(localTasks, senderTask);
   }
 
-  void sendBatch(int input, Batch batch) {
-    junctions.getFirst().acceptMessage(input, batch);
+  void sendBatches(int input, List<Batch> batches) {
+    for (Batch batch : batches) junctions.getFirst().acceptMessage(input, batch);
+    nextInput = input + 1;
   }
 
-  void sendProgress(int input, Progress progress) {
+  void sendProgress(int input, List<Batch> batches, Progress progress) {
     Junction first = junctions.getFirst();
+    for (Batch batch : batches) first.acceptMessage(input, batch);
     first.acceptMessage(input, progress);
     // These frames are sent anyway, and their credit reveals a receiver that has become slow.
     if (first.isFlushDue()) first.requestCredit();
@@ -137,7 +156,12 @@ final class Shuffle {
   /** Takes a message of {@code hop} from another worker, or from this one. */
   void receiveMessage(int hop, int peerIndex, ExchangeMessage message) {
     if (message instanceof Credit credit) {
-      junctions.get(hop).acceptCredit(Arrays.binarySearch(receivers[hop], peerIndex), credit);
+      int output = Arrays.binarySearch(receivers[hop], peerIndex);
+      if (hop == RelayQueue.HOP) {
+        hasNewCredit = true;
+        if (!relayQueues.get(output).recordCredit()) return;
+      }
+      junctions.get(hop).acceptCredit(output, credit);
     } else {
       junctions.get(hop + 1).acceptMessage(Arrays.binarySearch(senders[hop], peerIndex), message);
     }
@@ -147,8 +171,12 @@ final class Shuffle {
   void returnCredit(int task) {
     Junction last = junctions.getLast();
     int output = Arrays.binarySearch(localTasks, task);
-    long queueNanos = clock.getAsLong() - last.getLedger().findPendingRequest(output).sentNanos;
-    last.acceptCredit(output, new Credit(queueNanos, task));
+    CreditLedger.Request request = last.getLedger().findPendingRequest(output);
+    long nowNanos = clock.getAsLong();
+    long bytesPerSecond =
+        drainRates[output].recordCredit(
+            request.sentNanos, request.byteCountsByOutput[output], nowNanos);
+    last.acceptCredit(output, new Credit(nowNanos - request.sentNanos, task, bytesPerSecond));
   }
 
   /**
@@ -159,6 +187,7 @@ final class Shuffle {
     do {
       hasNewCredit = false;
       updateLimits();
+      relayQueues.forEach(RelayQueue::sendHeldMessages);
       for (int index = 0; index < junctions.size(); index++) {
         Junction junction = junctions.get(index);
         boolean isLocal = index == receivers.length || receivers[index].length == 1;
@@ -186,11 +215,37 @@ final class Shuffle {
     return nextFlushNanos - nowNanos;
   }
 
+  /** The first tasks to run can use all new credit, so they take turns to be first. */
   private void updateLimits() {
     if (!account.updateLimits(clock.getAsLong())) return;
-    for (int senderStage : senderStages) {
-      for (int task : localTasks) listener.wakeUpTask(senderStage, task);
+    int inputCount = countInputs(0);
+    for (int index = 0; index < inputCount; index++) {
+      int input = (nextInput + index) % inputCount;
+      listener.wakeUpTask(
+          senderStages.get(input / localTasks.length), localTasks[input % localTasks.length]);
     }
+  }
+
+  /** Adds a credit that came later than a barrier should to the {@link Timeline}. */
+  private void logCredit(CreditLedger.Request request) {
+    long nowNanos = clock.getAsLong();
+    if (!Timeline.isEnabled() || nowNanos - request.sentNanos < flushPeriodNanos / 2) return;
+    Timeline.logEvent(
+        "late_credit",
+        "stage",
+        stage,
+        "ms",
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - request.sentNanos),
+        "slowest_task",
+        request.slowestCredit.slowestTask(),
+        "queue_ms",
+        TimeUnit.NANOSECONDS.toMillis(request.slowestCredit.queueNanos()),
+        "own_queue_ms",
+        TimeUnit.NANOSECONDS.toMillis(account.getWindow().computeOwnQueueNanos(request)),
+        "in_flight_bytes",
+        request.inFlightByteCount,
+        "window_bytes",
+        account.getWindow().getWindowBytes());
   }
 
   private void sendToWorker(int hop, int peerIndex, ExchangeMessage message) {
@@ -222,8 +277,12 @@ final class Shuffle {
         deliverMessage(localTasks[output], message);
         return;
       }
+      if (index == RelayQueue.HOP) {
+        relayQueues.get(output).addMessage(message);
+        return;
+      }
       // All workers are triggered together, so their flushes coincide and a relay can merge them.
-      if (index == 0 && message instanceof Progress progress && progress.isBarrier())
+      if (message instanceof Progress progress && progress.isBarrier())
         nextFlushNanos = clock.getAsLong() + flushPeriodNanos;
       sendToWorker(index, receivers[index][output], message);
     }
@@ -232,6 +291,7 @@ final class Shuffle {
     public void completeRequest(CreditLedger.Request request) {
       if (index == 0) {
         account.recordCredit(request, clock.getAsLong());
+        logCredit(request);
         hasNewCredit = true;
       }
       for (int input : request.inputs)

@@ -219,8 +219,11 @@ public sealed interface Command {
    *
    * @param backlogFraction the part of each partition's backlog that the first checkpoint should
    *     cover
+   * @param windowBytesPerTaskByStage the medians of all workers' {@link Report.Restored}
    */
-  record Start(AttemptId attempt, double backlogFraction) implements AttemptCommand {}
+  record Start(
+      AttemptId attempt, double backlogFraction, Map<String, Long> windowBytesPerTaskByStage)
+      implements AttemptCommand {}
 
   /**
    * Starts the streams of a job with tables after the barrier of {@code checkpoint}.

@@ -122,8 +122,14 @@ public sealed interface Report {
     AttemptId attempt();
   }
 
-  /** The worker's tasks are restored and its links are up. */
-  record Restored(AttemptId attempt, RestoreTimings timings) implements AttemptReport {}
+  /**
+   * The worker's tasks are restored and its links are up.
+   *
+   * @param windowBytesPerTaskByStage its send windows in the job's last attempt that ran there
+   */
+  record Restored(
+      AttemptId attempt, RestoreTimings timings, Map<String, Long> windowBytesPerTaskByStage)
+      implements AttemptReport {}
 
   /** The primary has opened its sink session ahead of the first publication. */
   record SinkOpened(AttemptId attempt) implements AttemptReport {}

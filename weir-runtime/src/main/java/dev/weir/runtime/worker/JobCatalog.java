@@ -36,7 +36,6 @@ final class JobCatalog {
    * A built job and the parameters that it read.
    *
    * @param classLoader the context class loader for calls into the job's code
-   * @param windowBytesByStage the send windows that an attempt leaves to the next of its definition
    */
   record LoadedJob(
       String jobType,
@@ -45,20 +44,14 @@ final class JobCatalog {
       Map<String, String> parameterTexts,
       Map<String, String> refusalsOfNewValues,
       ClassLoader classLoader,
-      Map<Integer, Long> windowBytesByStage) {
+      KeptWindows windows) {
     JobVersion getVersion() {
       return new JobVersion(jobType, plan, parameters, parameterTexts, refusalsOfNewValues);
     }
 
     LoadedJob withPlan(ExecutionPlan newPlan) {
       return new LoadedJob(
-          jobType,
-          newPlan,
-          parameters,
-          parameterTexts,
-          refusalsOfNewValues,
-          classLoader,
-          windowBytesByStage);
+          jobType, newPlan, parameters, parameterTexts, refusalsOfNewValues, classLoader, windows);
     }
   }
 
@@ -85,7 +78,6 @@ final class JobCatalog {
     private final AtomicInteger referenceCount = new AtomicInteger();
     final JobDefinition definition;
     final JobLoader loader;
-    final Map<Integer, Long> windowBytesByStage = new ConcurrentHashMap<>();
 
     /** A probe must build the graph as the attempt did, because they share static fields. */
     volatile @Nullable Set<String> savedParameterNames;
@@ -110,6 +102,7 @@ final class JobCatalog {
    * to each definition that they return.
    */
   private static final class CachedJob {
+    final KeptWindows windows = new KeptWindows();
     private final Map<String, CachedDefinition> definitionsByObject = new HashMap<>();
     private String deployedObject = "";
     private boolean isForgotten;
@@ -187,16 +180,18 @@ final class JobCatalog {
   LoadedJob loadJob(
       String jobId, String definitionObject, @Nullable Set<String> savedParameterNames)
       throws IOException {
+    KeptWindows windows = getJob(jobId).windows;
     CachedDefinition cached = loadDefinition(jobId, definitionObject);
     try {
-      return buildJob(cached, savedParameterNames);
+      return buildJob(cached, savedParameterNames, windows);
     } finally {
       if (lease == null) cached.releaseReference();
       else lease.addDefinition(cached);
     }
   }
 
-  private LoadedJob buildJob(CachedDefinition cached, @Nullable Set<String> savedParameterNames)
+  private LoadedJob buildJob(
+      CachedDefinition cached, @Nullable Set<String> savedParameterNames, KeptWindows windows)
       throws IOException {
     if (savedParameterNames != null) cached.savedParameterNames = savedParameterNames;
     Set<String> names =
@@ -213,7 +208,7 @@ final class JobCatalog {
         arguments.getParameterTexts(),
         arguments.getRefusalsOfNewValues(),
         callLoader(() -> cached.loader.getContextClassLoader(cached.definition)),
-        cached.windowBytesByStage);
+        windows);
   }
 
   private <T> T callLoader(Retrier.IoCall<T> call) throws IOException {

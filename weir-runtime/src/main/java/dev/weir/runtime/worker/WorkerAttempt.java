@@ -87,7 +87,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       TaskTable tasks,
       SinkPublishers publisher,
       TaskRestorer restorer,
-      Map<Integer, Long> windowBytesByStage) {}
+      KeptWindows windows) {}
 
   private final WorkerContext context;
   private final Command.Deploy deployment;
@@ -232,7 +232,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             plan.getUpstreamStages());
     Exchange exchange =
         new Exchange(layout, budget, context.links(), context.platform().scheduler(), this);
-    exchange.raiseWindows(job.windowBytesByStage());
     var namer =
         new ObjectNames.Namer(getId().epoch(), context.platform().scheduler().createNonce());
     SpillStore spills = new SpillStore(objects, retrier, budget, namer, deployment.workerIndex());
@@ -275,7 +274,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 context.staleWrites(),
                 this::postReport),
             restorer,
-            job.windowBytesByStage());
+            job.windows());
     earlyCommands.forEach(this::handleCommand);
     earlyCommands.clear();
     IntStream.range(0, plan.getStageCount())
@@ -332,7 +331,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             "it cannot be opened");
     } else if (current != null && current.tasks().isComplete()) {
       phase = Phase.RESTORED;
-      context.reporter().accept(new Report.Restored(getId(), restoreMeter.getTimings()));
+      context
+          .reporter()
+          .accept(
+              new Report.Restored(
+                  getId(), restoreMeter.getTimings(), current.windows().getBytesPerTaskByStage()));
     }
   }
 
@@ -345,7 +348,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     switch (command) {
       case Command.EndTableLoad end ->
           getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
-      case Command.Start start -> startTasks(start.backlogFraction());
+      case Command.Start start -> startTasks(start);
       case Command.OpenSink _ -> getParts().publisher().preparePublication(previousSlot);
       case Command.CheckOutput check -> checkOutput(check);
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
@@ -354,11 +357,19 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     }
   }
 
-  private void startTasks(double backlogFraction) {
+  private void startTasks(Command.Start start) {
     phase = Phase.RUNNING;
-    getParts().tasks().getSourceTasks().forEach(task -> task.setReplayTarget(backlogFraction));
+    TaskEnvironment environment = getParts().environment();
+    getParts()
+        .windows()
+        .restoreWindows(
+            environment.exchange(), environment.plan(), start.windowBytesPerTaskByStage());
+    getParts()
+        .tasks()
+        .getSourceTasks()
+        .forEach(task -> task.setReplayTarget(start.backlogFraction()));
     getParts().tasks().getTasks().forEach(Task::start);
-    getParts().environment().exchange().startTimers();
+    environment.exchange().startTimers();
     reportIntake();
   }
 
@@ -391,6 +402,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     tasks.getSourceTasks().forEach(task -> task.setIdleClock(trigger.idleClocksBySource()));
     gate.recordTrigger(trigger.checkpoint(), context.platform().scheduler().getNanos());
     tasks.getTasks().forEach(Task::wakeUp);
+    getParts().environment().exchange().recordTrigger(trigger.checkpoint());
   }
 
   /** A refusal precedes this worker's acknowledgement on its connection. */
@@ -508,8 +520,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     successor.recordRetirement(phase == Phase.RUNNING ? openStores : Map.of());
     if (phase == Phase.RUNNING && keepsSession)
       successor.setSessionSlot(getParts().publisher().detachSlot());
-    phase = Phase.RETIRED;
     cancelTasks();
+    phase = Phase.RETIRED;
     platform.observer().observeStep(ProtocolStep.TASKS_RETIRED);
   }
 
@@ -517,7 +529,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Parts current = parts;
     if (current == null) return;
     current.environment().exchange().stopTimers();
-    current.windowBytesByStage().putAll(current.environment().exchange().getWindowBytesByStage());
+    if (phase == Phase.RUNNING)
+      current.windows().saveWindows(current.environment().exchange(), current.environment().plan());
     current.tasks().getTasks().forEach(Task::cancel);
   }
 

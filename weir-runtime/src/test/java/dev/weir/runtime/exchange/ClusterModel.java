@@ -14,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +37,12 @@ final class ClusterModel {
 
   final List<Sender> senders = new ArrayList<>();
   final List<Receiver> receivers = new ArrayList<>();
+  final List<Exchange> exchanges = new ArrayList<>();
   long latencyNanos = 1_000_000;
   long jitterNanos;
+
+  /** A larger record can stand for several, so that a large cluster is simulated quickly. */
+  int recordBytes = RECORD_BYTES;
 
   /** Whether each task of stage 1 passes its records and barriers on as a task of stage 2. */
   boolean isChained;
@@ -51,9 +56,11 @@ final class ClusterModel {
   long frameCount;
   long creditCount;
 
+  /** The most bytes that have been queued at one task. */
+  long maxQueuedBytes;
+
   private final int parallelism;
   private final SplittableRandom random;
-  private final List<Exchange> exchanges = new ArrayList<>();
   private final Map<List<Integer>, Long> lastArrivalNanos = new HashMap<>();
   private final Queue<Event> events =
       new PriorityQueue<>(
@@ -130,6 +137,11 @@ final class ClusterModel {
 
   void triggerCheckpoint() {
     triggeredCheckpoint++;
+    long checkpoint = triggeredCheckpoint;
+    for (int worker = 0; worker < exchanges.size(); worker++) {
+      Exchange exchange = exchanges.get(worker);
+      scheduleEvent(worker, 0, () -> exchange.recordTrigger(checkpoint));
+    }
   }
 
   /** Triggers a checkpoint, and returns the time until all receivers have its barrier. */
@@ -156,14 +168,19 @@ final class ClusterModel {
 
   /** Stops {@code worker} for a third of the time, in pauses of {@code pause} at random times. */
   void repeatPauses(int worker, Duration pause) {
+    repeatPauses(worker, pause, pause.multipliedBy(2));
+  }
+
+  /** Stops {@code worker} for {@code pause}, after random gaps with a mean of {@code meanGap}. */
+  void repeatPauses(int worker, Duration pause, Duration meanGap) {
     Runnable resumeAction =
         () -> {
           eventsByPausedWorker.remove(worker).forEach(event -> event.action().run());
-          repeatPauses(worker, pause);
+          repeatPauses(worker, pause, meanGap);
         };
     scheduleEvent(
         NO_WORKER,
-        random.nextLong(4 * pause.toNanos()),
+        random.nextLong(2 * meanGap.toNanos()),
         () -> {
           eventsByPausedWorker.put(worker, new ArrayList<>());
           scheduleEvent(NO_WORKER, pause.toNanos(), resumeAction);
@@ -221,6 +238,8 @@ final class ClusterModel {
     public void deliverMessage(int stage, int task, ExchangeMessage message) {
       Receiver receiver = receivers.get(stage / 2 * parallelism + task);
       receiver.inbox.add(message);
+      if (message instanceof Batch batch) receiver.queuedBytes += batch.length();
+      maxQueuedBytes = Math.max(maxQueuedBytes, receiver.queuedBytes);
       if (receiver.inbox.size() == 1) receiver.scheduleStep();
     }
 
@@ -251,6 +270,7 @@ final class ClusterModel {
     double recordsPerSecond;
     long recordCount;
     long blockedNanos;
+    double availableCount;
     private final int stage;
     private final int task;
     private final Exchange exchange;
@@ -259,9 +279,11 @@ final class ClusterModel {
     private final int[] sequenceNumbers = new int[parallelism];
     private List<Batch> batches = new ArrayList<>();
     private long checkpoint = 1;
-    private double availableCount;
     private double sumCount;
     private long lastStepNanos;
+
+    /** The receivers of the records that precede the backlog. */
+    private final Queue<Integer> burstReceivers = new ArrayDeque<>();
 
     private Sender(int stage, int task) {
       this.stage = stage;
@@ -269,6 +291,16 @@ final class ClusterModel {
       exchange = exchanges.get(task % exchanges.size());
       shuffle = exchange.getShuffle(stage + 1);
       input = shuffle.findInput(stage, task);
+    }
+
+    /** Adds {@code count} records of one key ahead of the backlog. */
+    void addBurst(int receiverTask, int count) {
+      burstReceivers.addAll(Collections.nCopies(count, receiverTask));
+    }
+
+    /** Returns the age of the oldest record that is not sent. */
+    double computeLagSeconds() {
+      return availableCount / recordsPerSecond;
     }
 
     private void runStep() {
@@ -279,6 +311,7 @@ final class ClusterModel {
       while (checkpoint <= triggeredCheckpoint) sendProgress(checkpoint);
       availableCount += recordsPerSecond * (nowNanos - lastStepNanos) / 1e9;
       lastStepNanos = nowNanos;
+      while (!burstReceivers.isEmpty() && !isBlocked()) sendRecord(burstReceivers.remove());
       for (; availableCount >= 1 && !isBlocked(); availableCount--) sendRecord();
     }
 
@@ -295,15 +328,18 @@ final class ClusterModel {
     }
 
     private void sendRecord() {
-      int receiverTask = random.nextInt(parallelism);
-      byte[] bytes = new byte[RECORD_BYTES];
+      sendRecord(random.nextInt(parallelism));
+    }
+
+    private void sendRecord(int receiverTask) {
+      byte[] bytes = new byte[recordBytes];
       LittleEndian.putInt(bytes, 0, task);
       LittleEndian.putInt(bytes, 4, sequenceNumbers[receiverTask]++);
       LittleEndian.putLong(bytes, 8, checkpoint);
       LittleEndian.putLong(bytes, 16, nowNanos);
-      batches.add(new Batch(receiverTask, bytes, 0, RECORD_BYTES));
+      batches.add(new Batch(receiverTask, bytes, 0, recordBytes));
       recordCount++;
-      if (batches.size() * RECORD_BYTES >= shuffle.getAccount().getTaskBufferBytes())
+      if (batches.size() * recordBytes >= shuffle.getAccount().getTaskBufferBytes())
         exchange.sendBatches(shuffle, input, takeBatches());
     }
 
@@ -326,12 +362,18 @@ final class ClusterModel {
     double recordsPerSecond = 1e6;
     long recordCount;
     long watermark = Long.MIN_VALUE;
+
+    /** The longest random wait for remote reads, at each barrier and one watermark a second. */
+    long maxReadNanos;
+
     private final int stage;
     private final int task;
     private final Queue<ExchangeMessage> inbox = new ArrayDeque<>();
     private final int[] sequenceNumbers = new int[parallelism];
     private long checkpoint = 1;
     private boolean isBlocked;
+    private long skipEndNanos;
+    private long queuedBytes;
 
     private Receiver(int stage, int task) {
       this.stage = stage;
@@ -339,8 +381,16 @@ final class ClusterModel {
     }
 
     private void scheduleStep() {
-      int count = inbox.element() instanceof Batch batch ? batch.length() / RECORD_BYTES : 0;
-      scheduleEvent(findWorker(task), (long) (count * 1e9 / recordsPerSecond), this::runStep);
+      int count = inbox.element() instanceof Batch batch ? batch.length() / recordBytes : 0;
+      long nanos = (long) (count * 1e9 / recordsPerSecond);
+      if (maxReadNanos > 0 && inbox.element() instanceof Progress progress) {
+        boolean isSkipped = checkpoint <= triggeredCheckpoint || nowNanos < skipEndNanos;
+        if (progress.isBarrier() || !isSkipped) {
+          nanos = random.nextLong(maxReadNanos);
+          skipEndNanos = nowNanos + nanos + Duration.ofSeconds(1).toNanos();
+        }
+      }
+      scheduleEvent(findWorker(task), nanos, this::runStep);
     }
 
     private void resumeSteps() {
@@ -357,7 +407,8 @@ final class ClusterModel {
       switch (inbox.element()) {
         case Batch batch -> {
           checkRecords(batch);
-          for (int offset = 0; next != null && offset < batch.length(); offset += RECORD_BYTES)
+          queuedBytes -= batch.length();
+          for (int offset = 0; next != null && offset < batch.length(); offset += recordBytes)
             next.forwardRecord();
         }
         case Progress progress -> {
@@ -374,7 +425,7 @@ final class ClusterModel {
 
     private void checkRecords(Batch batch) {
       byte[] bytes = batch.bytes();
-      for (int offset = 0; offset < batch.length(); offset += RECORD_BYTES, recordCount++) {
+      for (int offset = 0; offset < batch.length(); offset += recordBytes, recordCount++) {
         int sender = LittleEndian.getInt(bytes, offset);
         if (batch.receiverTask() != task
             || LittleEndian.getInt(bytes, offset + 4) != sequenceNumbers[sender]++

@@ -92,7 +92,7 @@ class FrameCodecTest {
   private static Frame wrapBatch(Batch batch) {
     Envelope envelope = new Envelope(1, 0, batch);
     return new Frame(
-        new AttemptId("job", 1), 7, List.of(envelope, new Envelope(1, 0, new Credit(5, 6))));
+        new AttemptId("job", 1), 7, List.of(envelope, new Envelope(1, 0, new Credit(5, 6, 7))));
   }
 
   /** Returns records with several bases, after some bytes that are not part of the batch. */
@@ -134,7 +134,7 @@ class FrameCodecTest {
     random.nextBytes(bytes);
     return switch (random.nextInt(5)) {
       case 0 -> new Batch(task, bytes, random.nextInt(30), random.nextInt(30));
-      case 1 -> new Credit(createCount(random), task);
+      case 1 -> new Credit(createCount(random), task, createCount(random));
       case 2 -> new ExchangeMessage.CreditRequest();
       case 3 ->
           new ExchangeMessage.OrderStatus(

@@ -24,7 +24,6 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
-import dev.weir.runtime.protocol.RestoreTimings;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.BitSet;
@@ -64,6 +63,7 @@ public final class AttemptController {
   private final RecoveryTrace trace;
   private final InputCheck inputCheck;
   private final TriggerDelay triggerDelay = new TriggerDelay();
+  private final InheritedWindows windows = new InheritedWindows();
   private final BitSet restoredWorkers = new BitSet();
   private final BitSet workersWithTables = new BitSet();
   private final Map<String, RereadHistory> tableGenerations = new TreeMap<>();
@@ -206,7 +206,7 @@ public final class AttemptController {
     int workerIndex = workers.indexOf(worker);
     if (workerIndex < 0) return;
     switch (report) {
-      case Report.Restored restored -> recordRestored(workerIndex, restored.timings());
+      case Report.Restored restored -> recordRestored(workerIndex, restored);
       case Report.SinkOpened _ -> trace.recordSinkOpened(worker.getName());
       case Report.TablesLoaded loaded -> recordTablesLoaded(workerIndex, loaded);
       case Report.WarmedUp _ -> {} // For the SwitchPlanner.
@@ -246,17 +246,20 @@ public final class AttemptController {
     loop.execute(this::advanceProtocol);
   }
 
-  private void recordRestored(int workerIndex, RestoreTimings timings) {
+  private void recordRestored(int workerIndex, Report.Restored restored) {
     if (listener.isHaltPending()) return;
     restoredWorkers.set(workerIndex);
-    trace.recordRestored(workers.get(workerIndex).getName(), timings, isRunning());
+    trace.recordRestored(workers.get(workerIndex).getName(), restored.timings(), isRunning());
+    windows.addWindows(restored.windowBytesPerTaskByStage());
     if (!isRunning()) return;
     Duration backlogAge =
         Duration.ofMillis(
             job.leader().platform().scheduler().getEpochMillis()
                 - Objects.requireNonNull(job.getRecord().checkpoints().saved())
                     .triggerEpochMillis());
-    broadcastCommand(new Command.Start(id, schedule.computeBacklogFraction(backlogAge)));
+    broadcastCommand(
+        new Command.Start(
+            id, schedule.computeBacklogFraction(backlogAge), windows.computeMedians()));
     job.history().recordRunning();
     loop.scheduleEvent(schedule.recordStart(job.leader().getNanos()), this::advanceProtocol);
   }
