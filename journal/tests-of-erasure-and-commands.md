@@ -38,6 +38,9 @@ Random faults found nothing. All finds came from reading the code.
 | ebc23d66 | `processSavedKey` emits through a checkpoint callback, in a job from a savepoint | A later function counted 200 for 100, without a halt |
 | ebc23d66 | A read with only a standby's URL | `weir state get --read` and the Java client failed |
 
+At 1faab68f, the removal of the sink is refused after 30 s while the job continues, and the corrected command works. The erasure waits for the open transaction and the new partition, and takes about 8 s.
+A second, equal erasure is refused, and the callback halts the job. The moved stream, file input and the standby were not tested again.
+
 ## The chart and the status
 
 The chart's rendered commands ran as local processes, with other ports and paths, TLS, and credentials laid out like a Secret's volume. The ready files, `/health` and a drain through the standby worked.
