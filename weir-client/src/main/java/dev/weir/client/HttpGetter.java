@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends authenticated requests to the processes of one cluster. Thread-safe. */
 final class HttpGetter implements AutoCloseable {
+  private static final int TEMPORARY_REDIRECT = 307;
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -94,6 +95,21 @@ final class HttpGetter implements AutoCloseable {
     } finally {
       if (!response.isDone()) response.cancel(true);
     }
+  }
+
+  static boolean isRedirect(HttpResponse<?> response) {
+    return response.statusCode() == TEMPORARY_REDIRECT;
+  }
+
+  /** Follows one redirect. A second one means that the processes disagree for a moment. */
+  HttpResponse<byte[]> followRedirect(HttpResponse<?> redirect, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        sendRequest(redirect.headers().firstValue("Location").orElseThrow(), timeout);
+    if (isRedirect(response))
+      throw new ReadException(
+          HttpURLConnection.HTTP_UNAVAILABLE, "The key or the leader is moving to another process");
+    return response;
   }
 
   /** Returns the body of a success, and throws the {@link ReadException} of any other response. */

@@ -3,6 +3,7 @@ package dev.weir.client;
 import dev.weir.client.internal.ReadRoutes;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -60,9 +61,10 @@ final class RouteCache {
     if (System.nanoTime() - nextFetchNanos < 0) return;
     for (int count = 0; count < routeUrls.size(); count++) {
       try {
-        routes =
-            HttpGetter.parseBody(
-                http.sendRequest(routeUrls.get(leaderIndex), FETCH_TIMEOUT), ReadRoutes.class);
+        HttpResponse<byte[]> response = http.sendRequest(routeUrls.get(leaderIndex), FETCH_TIMEOUT);
+        if (HttpGetter.isRedirect(response))
+          response = http.followRedirect(response, FETCH_TIMEOUT);
+        routes = HttpGetter.parseBody(response, ReadRoutes.class);
         break;
       } catch (ReadException failure) {
         fetchFailure = failure;

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * returned when the read began.
  */
 public final class StateClient implements AutoCloseable {
-  private static final int TEMPORARY_REDIRECT = 307;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   /**
@@ -100,19 +99,14 @@ public final class StateClient implements AutoCloseable {
     }
   }
 
-  /** Follows one redirect. A second one means that the workers disagree for a moment. */
   private StateAnswer tryRead(long keyHash, String target, Duration tryTimeout)
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response =
         http.sendRequest(routes.getRoutes().findWorkerUrl(keyHash) + target, tryTimeout);
-    if (response.statusCode() != TEMPORARY_REDIRECT)
-      return HttpGetter.parseBody(response, StateAnswer.class);
-    response =
-        http.sendRequest(response.headers().firstValue("Location").orElseThrow(), tryTimeout);
-    if (response.statusCode() == TEMPORARY_REDIRECT)
-      throw new ReadException(
-          HttpURLConnection.HTTP_UNAVAILABLE, "The key is moving to another worker");
-    routes.refreshRoutes();
+    if (HttpGetter.isRedirect(response)) {
+      response = http.followRedirect(response, tryTimeout);
+      routes.refreshRoutes();
+    }
     return HttpGetter.parseBody(response, StateAnswer.class);
   }
 

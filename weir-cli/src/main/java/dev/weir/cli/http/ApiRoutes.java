@@ -9,7 +9,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.ParameterLimit;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
-import dev.weir.cli.console.Failures;
 import dev.weir.cli.console.Ranges;
 import dev.weir.cli.http.ApiMessages.Generation;
 import dev.weir.cli.http.ApiMessages.LatestCheckpoint;
@@ -21,7 +20,6 @@ import dev.weir.cli.http.HttpBodies.RequestBody;
 import dev.weir.cli.http.RequestAttempts.Attempt;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobWatcher;
-import dev.weir.client.internal.ReadRoutes;
 import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.ClockJumpDecisions;
@@ -31,7 +29,6 @@ import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.ErasureRequest;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSubmission;
-import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.state.KeyGroups;
@@ -42,7 +39,6 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +46,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -145,8 +140,10 @@ public final class ApiRoutes {
     addReadRoute(routes, job + "/generation", respondWith(this::getGeneration));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
-    addReadRoute(routes, job + "/read-routes", respondWith(this::getReadRoutes), READER);
-    addReadRoute(routes, job + "/reads/{read}", this::redirectRead, READER);
+    addReadRoute(
+        routes, job + "/read-routes", c -> ReadRedirects.sendRoutes(c, getControl()), READER);
+    addReadRoute(
+        routes, job + "/reads/{read}", c -> ReadRedirects.redirectRead(c, getControl()), READER);
     routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
@@ -407,35 +404,6 @@ public final class ApiRoutes {
     return getControl()
         .locateLatestCheckpoint(getJobName(context))
         .thenApply(location -> new LatestCheckpoint(snapshotLocation, location));
-  }
-
-  /** A read has no effect, so an outage gets the status after which clients repeat it. */
-  private CompletableFuture<ReadRoutes> getReadRoutes(Context context) {
-    return getControl()
-        .getReadRoutes(getJobName(context))
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    Failures.unwrapFailure(failure) instanceof RequestException request
-                            && request.getReason() == RequestException.Reason.OUTAGE
-                        ? new HttpResponseException(
-                            HttpStatus.SERVICE_UNAVAILABLE.getCode(),
-                            String.valueOf(request.getMessage()))
-                        : failure));
-  }
-
-  /** Only a worker has the code that encodes the key, so any of them gets the request. */
-  private void redirectRead(Context context) {
-    String query = context.queryString();
-    String target = context.req().getRequestURI() + (query == null ? "" : "?" + query);
-    CompletableFuture<ReadRoutes> routes = getReadRoutes(context);
-    context.future(
-        () ->
-            routes.thenAcceptAsync(
-                found ->
-                    context.redirect(
-                        found.findWorkerUrl(ThreadLocalRandom.current().nextLong()) + target,
-                        HttpStatus.TEMPORARY_REDIRECT)));
   }
 
   private CompletableFuture<Void> deleteSavepoint(Context context) {

@@ -2,6 +2,7 @@ package dev.weir.cli.http;
 
 import dev.weir.runtime.control.ClusterControl;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.ClusterStatus.CoordinatorStatus;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.security.ClusterCredentials;
@@ -21,6 +22,8 @@ final class StubCoordinator implements AutoCloseable {
   private final Map<String, Long> generations = new ConcurrentHashMap<>();
   private final Map<String, RequestTag> tagsById = new ConcurrentHashMap<>();
   private volatile ClusterStatus status = createStatus(false, false, 0);
+  private volatile RequestException readFailure =
+      RequestException.createFailure(true, "No worker can answer reads yet");
   private volatile Supplier<CompletableFuture<?>> submitHandler =
       () -> CompletableFuture.completedFuture(status);
 
@@ -48,8 +51,10 @@ final class StubCoordinator implements AutoCloseable {
                               generations.merge((String) arguments[0], 1L, Long::sum));
                       case "getReadRoutes" ->
                           CompletableFuture.failedFuture(
-                              RequestException.createFailure(
-                                  true, "No worker can answer reads yet"));
+                              status.isLeader()
+                                  ? readFailure
+                                  : new RequestException(
+                                      RequestException.Reason.NOT_LEADER, "This is a standby"));
                       case "getGenerations" ->
                           CompletableFuture.completedFuture(Map.copyOf(generations));
                       default -> CompletableFuture.completedFuture(status);
@@ -71,6 +76,18 @@ final class StubCoordinator implements AutoCloseable {
 
   void setStandby(long term) {
     status = createStatus(false, false, term);
+  }
+
+  void setReadFailure(RequestException failure) {
+    readFailure = failure;
+  }
+
+  void setStandbyOf(StubCoordinator leader) {
+    List<CoordinatorStatus> coordinators =
+        List.of(new CoordinatorStatus("leader", 1, "", leader.getUrl(), true));
+    status =
+        new ClusterStatus(
+            false, false, 1, 0, coordinators, List.of(), List.of(), List.of(), Map.of());
   }
 
   /** Returns the tag with which the submission or upgrade {@code requestId} has arrived. */
