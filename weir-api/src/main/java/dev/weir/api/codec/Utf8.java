@@ -1,5 +1,6 @@
 package dev.weir.api.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -15,11 +16,16 @@ public final class Utf8 {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
+  /** Up to this length, a loop over the characters costs less than a copy of the bytes. */
+  private static final int MAX_SCANNED_LENGTH = 32;
+
   private Utf8() {}
 
   public static byte[] encodeString(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (text.length() > MAX_SCANNED_LENGTH && hasNoReplacement(text, bytes)) return bytes;
     int index = findUnpairedSurrogate(text, 0);
-    if (index < 0) return text.getBytes(UTF_8);
+    if (index < 0) return bytes;
     ByteArrayOutput output = new ByteArrayOutput(text.length());
     int startIndex = 0;
     for (; index >= 0; index = findUnpairedSurrogate(text, startIndex)) {
@@ -32,6 +38,21 @@ public final class Utf8 {
     }
     writeWellFormedText(text.substring(startIndex), output);
     return output.toByteArray();
+  }
+
+  /**
+   * Returns whether {@code bytes} have no more question marks than {@code text}. Unlike a loop over
+   * the characters, {@link String#indexOf} uses vector instructions.
+   */
+  private static boolean hasNoReplacement(String text, byte[] bytes) {
+    int markCount = countQuestionMarks(new String(bytes, ISO_8859_1));
+    return markCount == 0 || markCount == countQuestionMarks(text);
+  }
+
+  private static int countQuestionMarks(String text) {
+    int count = 0;
+    for (int index = text.indexOf('?'); index >= 0; index = text.indexOf('?', index + 1)) count++;
+    return count;
   }
 
   public static String decodeString(byte[] bytes) {

@@ -27,6 +27,7 @@ public final class SessionWindowOperator<K, A, R> implements KeyedFunction<K, Pa
   private final AggregateFunction<?, A> aggregate;
   private final WindowFunction<? super K, ? super A, ? extends R> function;
   private final ValueState<List<Session<A>>> sessionsState;
+  private final AccumulatorParts<A> parts;
 
   public SessionWindowOperator(
       StateRegistry registry,
@@ -41,6 +42,7 @@ public final class SessionWindowOperator<K, A, R> implements KeyedFunction<K, Pa
             "sessions",
             new SessionsCodec<>(
                 "sessions[gap=" + gapMillis + "ms]:", aggregate.getAccumulatorCodec()));
+    parts = new AccumulatorParts<>(registry, aggregate);
   }
 
   @Override
@@ -63,7 +65,8 @@ public final class SessionWindowOperator<K, A, R> implements KeyedFunction<K, Pa
               Math.max(merged.end(), overlapping.end()),
               aggregate.mergeAccumulators(overlapping.accumulator(), merged.accumulator()));
     }
-    sessions.add(index, merged);
+    A remainder = parts.spillIfLarge(merged.start(), merged.end(), merged.accumulator());
+    sessions.add(index, new Session<>(merged.start(), merged.end(), remainder));
     sessionsState.setValue(sessions);
   }
 
@@ -82,7 +85,7 @@ public final class SessionWindowOperator<K, A, R> implements KeyedFunction<K, Pa
           function.createResult(
               context.getKey(),
               new TimeWindow(session.start(), session.end()),
-              session.accumulator()));
+              parts.takeParts(session.start(), session.end(), session.accumulator())));
     }
     if (!sessions.isEmpty()) context.registerTimer(sessions.getFirst().end());
   }

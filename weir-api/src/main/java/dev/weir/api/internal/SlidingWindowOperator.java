@@ -11,7 +11,6 @@ import dev.weir.api.state.StateRegistry;
 import dev.weir.api.window.TimeWindow;
 import dev.weir.api.window.WindowFunction;
 import dev.weir.api.window.Windows;
-import java.util.Objects;
 
 /**
  * Stores each pane once, and merges a window's panes when it ends. A tumbling window has one pane.
@@ -24,6 +23,8 @@ public final class SlidingWindowOperator<K, A, R> implements KeyedFunction<K, Pa
   private final AggregateFunction<?, A> aggregate;
   private final WindowFunction<? super K, ? super A, ? extends R> function;
   private final MapState<Long, A> accumulatorsByPaneEnd;
+  private final AccumulatorParts<A> parts;
+  private final PaneTree<A> tree;
 
   public SlidingWindowOperator(
       StateRegistry registry,
@@ -42,14 +43,16 @@ public final class SlidingWindowOperator<K, A, R> implements KeyedFunction<K, Pa
             BinaryInput::readLong);
     accumulatorsByPaneEnd =
         registry.declareMapState("panes", paneEndCodec, aggregate.getAccumulatorCodec());
+    parts = new AccumulatorParts<>(registry, aggregate);
+    tree = new PaneTree<>(registry, windows, aggregate, accumulatorsByPaneEnd);
   }
 
   @Override
   public void processRecord(Pane<K, A> pane, KeyedContext<K, R> context) {
     A stored = accumulatorsByPaneEnd.getValue(pane.end);
+    A merged = AccumulatorParts.mergeAccumulators(aggregate, stored, pane.accumulator);
     accumulatorsByPaneEnd.putValue(
-        pane.end,
-        stored == null ? pane.accumulator : aggregate.mergeAccumulators(stored, pane.accumulator));
+        pane.end, parts.spillIfLarge(pane.end - slideMillis, pane.end, merged));
     if (stored == null) context.registerTimer(pane.end);
   }
 
@@ -59,22 +62,27 @@ public final class SlidingWindowOperator<K, A, R> implements KeyedFunction<K, Pa
     long firstPaneEnd = windowStart + slideMillis;
     A merged = accumulatorsByPaneEnd.getValue(firstPaneEnd);
     if (merged != null) accumulatorsByPaneEnd.removeValue(firstPaneEnd);
-    boolean hasNextWindow = false;
-    for (long paneStart = firstPaneEnd; paneStart < windowEnd; paneStart += slideMillis) {
-      A accumulator = accumulatorsByPaneEnd.getValue(paneStart + slideMillis);
-      if (accumulator == null) continue;
-      merged =
-          merged == null
-              ? accumulator
-              : Objects.requireNonNull(
-                  aggregate.mergeAccumulators(merged, accumulator),
-                  "mergeAccumulators returned null");
-      hasNextWindow = true;
+    if (firstPaneEnd < windowEnd) {
+      completePane(windowEnd);
+      A remainder = tree.advanceWindow(windowEnd);
+      if (remainder != null) {
+        merged = AccumulatorParts.mergeAccumulators(aggregate, merged, remainder);
+        context.registerTimer(Math.addExact(windowEnd, slideMillis));
+      }
+    } else if (merged != null) {
+      merged = parts.takeParts(windowStart, windowEnd, merged);
     }
-    if (hasNextWindow) context.registerTimer(Math.addExact(windowEnd, slideMillis));
     if (merged == null)
       throw new IllegalStateException("No pane in the window ending at " + windowEnd);
     context.emitRecord(
         function.createResult(context.getKey(), new TimeWindow(windowStart, windowEnd), merged));
+  }
+
+  /** Stores a pane that gets no more records as one accumulator. */
+  private void completePane(long paneEnd) {
+    A stored = parts.isEmpty() ? null : accumulatorsByPaneEnd.getValue(paneEnd);
+    if (stored == null) return;
+    accumulatorsByPaneEnd.putValue(
+        paneEnd, parts.takeParts(paneEnd - slideMillis, paneEnd, stored));
   }
 }

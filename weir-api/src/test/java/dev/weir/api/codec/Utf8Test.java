@@ -37,6 +37,16 @@ class Utf8Test {
     if (isWellFormed) assertThat(bytes).isEqualTo(text.getBytes(UTF_8));
   }
 
+  @Property(seed = "1", tries = 2000)
+  void encodesLongTextLikeItsParts(@ForAll("generateTexts") String text) {
+    for (String prefix : List.of("a".repeat(100), "a?".repeat(50), "é?".repeat(50))) {
+      HexFormat hex = HexFormat.of();
+      assertThat(hex.formatHex(Utf8.encodeString(prefix + text)))
+          .isEqualTo(
+              hex.formatHex(prefix.getBytes(UTF_8)) + hex.formatHex(Utf8.encodeString(text)));
+    }
+  }
+
   @Example
   void findsOneNonAsciiCharacterAtAnyIndex() {
     for (int length = 0; length < 40; length++) {

@@ -11,6 +11,8 @@ import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.api.window.Windows;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Tests the schemas by which the engine accepts or refuses the saved state of a window. */
@@ -31,6 +33,7 @@ class WindowUpgradeTest {
       new Windows.Sliding(10, 10),
       new Windows.Sliding(10, 5),
       new Windows.Sliding(20, 5),
+      new Windows.Sliding(1000, 5),
       new Windows.Sessions(1),
       new Windows.Sessions(10)
     };
@@ -49,10 +52,10 @@ class WindowUpgradeTest {
     return Aggregates.reduceRecords(type, identity, record -> record, (first, _) -> first);
   }
 
-  /** The one state that a window operator declares. */
+  /** The states that a window operator declares. */
   private static final class Declaration implements StateRegistry {
-    private String keySchema = "";
-    private Codec<?> valueCodec;
+    private final Map<String, String> keySchemasByName = new HashMap<>();
+    private final Map<String, Codec<?>> valueCodecsByName = new HashMap<>();
 
     Declaration(Windows windows, AggregateFunction<?, ?> aggregate) {
       var _ =
@@ -65,20 +68,27 @@ class WindowUpgradeTest {
     }
 
     boolean canRead(Declaration saved) {
-      return keySchema.equals(saved.keySchema)
-          && valueCodec.canReadSchema(saved.valueCodec.getSchema());
+      return saved.valueCodecsByName.keySet().stream().allMatch(name -> canReadState(name, saved));
+    }
+
+    private boolean canReadState(String name, Declaration saved) {
+      return saved.keySchemasByName.get(name).equals(keySchemasByName.get(name))
+          && valueCodecsByName
+              .get(name)
+              .canReadSchema(saved.valueCodecsByName.get(name).getSchema());
     }
 
     @Override
     public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
-      valueCodec = codec;
+      keySchemasByName.put(name, "");
+      valueCodecsByName.put(name, codec);
       return null;
     }
 
     @Override
     public <K, V> MapState<K, V> declareMapState(String name, Codec<K> keyCodec, Codec<V> codec) {
-      keySchema = keyCodec.getSchema();
-      valueCodec = codec;
+      keySchemasByName.put(name, keyCodec.getSchema());
+      valueCodecsByName.put(name, codec);
       return null;
     }
 
