@@ -1,6 +1,5 @@
 package dev.weir.api.codec;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -15,17 +14,14 @@ public final class Utf8 {
   private static final byte SURROGATE_LEAD_BYTE = (byte) 0xED;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
-
-  /** Up to this length, a loop over the characters costs less than a copy of the bytes. */
-  private static final int MAX_SCANNED_LENGTH = 32;
+  private static final long QUESTION_MARKS = 0x3F3F_3F3F_3F3F_3F3FL;
 
   private Utf8() {}
 
   public static byte[] encodeString(String text) {
     byte[] bytes = text.getBytes(UTF_8);
-    if (text.length() > MAX_SCANNED_LENGTH && hasNoReplacement(text, bytes)) return bytes;
+    if (hasNoReplacement(text, bytes)) return bytes;
     int index = findUnpairedSurrogate(text, 0);
-    if (index < 0) return bytes;
     ByteArrayOutput output = new ByteArrayOutput(text.length());
     int startIndex = 0;
     for (; index >= 0; index = findUnpairedSurrogate(text, startIndex)) {
@@ -42,16 +38,25 @@ public final class Utf8 {
 
   /**
    * Returns whether {@code bytes} have no more question marks than {@code text}. Unlike a loop over
-   * the characters, {@link String#indexOf} uses vector instructions.
+   * the characters, both counts examine many at a time.
    */
   private static boolean hasNoReplacement(String text, byte[] bytes) {
-    int markCount = countQuestionMarks(new String(bytes, ISO_8859_1));
-    return markCount == 0 || markCount == countQuestionMarks(text);
+    int markCount = countQuestionMarks(bytes);
+    for (int index = -1; markCount > 0; markCount--) {
+      index = text.indexOf('?', index + 1);
+      if (index < 0) return false;
+    }
+    return true;
   }
 
-  private static int countQuestionMarks(String text) {
+  private static int countQuestionMarks(byte[] bytes) {
     int count = 0;
-    for (int index = text.indexOf('?'); index >= 0; index = text.indexOf('?', index + 1)) count++;
+    int index = 0;
+    for (; index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      long difference = LittleEndian.getLong(bytes, index) ^ QUESTION_MARKS;
+      count += Long.bitCount(~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS);
+    }
+    for (; index < bytes.length; index++) count += bytes[index] == '?' ? 1 : 0;
     return count;
   }
 

@@ -13,16 +13,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Merges the panes of a sliding window with a logarithmic number of reads. It stores the merged
  * accumulators of aligned <em>groups</em> of 8, 64 and 512 complete panes. A window of fewer than
- * 16 panes has no groups.
+ * 16 panes has no groups. It also stores the window's <em>tail</em>, which starts at its first
+ * group boundary, so that seven of eight windows only add one pane to it.
  *
  * <p>Invariant: while a key has the value {@code panes.grouped}, the stored groups are exactly
- * those with records that lie within its last window, after that window's first pane.
+ * those with records that lie within its last window, after that window's first pane, and the
+ * stored tail is that window's.
  */
 final class PaneTree<A> {
   private static final int FAN_OUT = 8;
 
   /** The groups of one length, or the panes. */
   private record Level<A>(long spanMillis, MapState<Long, A> accumulatorsByEnd) {}
+
+  private record Values<A>(ValueState<Boolean> isGrouped, ValueState<A> tail) {}
 
   private final long sizeMillis;
   private final long slideMillis;
@@ -32,7 +36,7 @@ final class PaneTree<A> {
   private final List<Level<A>> levels = new ArrayList<>();
 
   /** Null if there are no groups. */
-  private final @Nullable ValueState<Boolean> isGroupedState;
+  private final @Nullable Values<A> values;
 
   PaneTree(
       StateRegistry registry,
@@ -50,8 +54,12 @@ final class PaneTree<A> {
               registry.declareMapState(
                   "panes." + count, Codecs.LONG, aggregate.getAccumulatorCodec())));
     }
-    isGroupedState =
-        levels.size() == 1 ? null : registry.declareValueState("panes.grouped", Boolean.class);
+    values =
+        levels.size() == 1
+            ? null
+            : new Values<>(
+                registry.declareValueState("panes.grouped", Boolean.class),
+                registry.declareValueState("panes.tail", aggregate.getAccumulatorCodec()));
   }
 
   /**
@@ -60,8 +68,45 @@ final class PaneTree<A> {
    */
   @Nullable A advanceWindow(long windowEnd) {
     long start = windowEnd - sizeMillis + slideMillis;
-    if (isGroupedState == null) return mergeRange(0, start, windowEnd);
-    boolean isGrouped = isGroupedState.getValue() != null;
+    if (values == null) return mergeRange(0, start, windowEnd);
+    boolean isGrouped = values.isGrouped().getValue() != null;
+    updateGroups(start, windowEnd, isGrouped);
+    long tailStart = start + Math.floorMod(-start, FAN_OUT * slideMillis);
+    boolean extendsTail = isGrouped && tailStart - start < (FAN_OUT - 1) * slideMillis;
+    A tail =
+        extendsTail
+            ? extendTail(values.tail(), windowEnd)
+            : rebuildTail(values.tail(), tailStart, windowEnd);
+    A merged = mergeRange(0, start, tailStart);
+    if (tail != null) merged = AccumulatorParts.mergeAccumulators(aggregate, merged, tail);
+    if (merged == null) {
+      values.isGrouped().clearValue();
+    } else if (!isGrouped) {
+      values.isGrouped().setValue(true);
+    }
+    return merged;
+  }
+
+  private @Nullable A extendTail(ValueState<A> state, long windowEnd) {
+    A pane = levels.getFirst().accumulatorsByEnd().getValue(windowEnd);
+    if (pane == null) return state.getValue();
+    A tail = AccumulatorParts.mergeAccumulators(aggregate, state.getValue(), pane);
+    state.setValue(tail);
+    return tail;
+  }
+
+  private @Nullable A rebuildTail(ValueState<A> state, long tailStart, long windowEnd) {
+    A tail = mergeRange(levels.size() - 1, tailStart, windowEnd);
+    if (tail == null) {
+      state.clearValue();
+    } else {
+      state.setValue(tail);
+    }
+    return tail;
+  }
+
+  /** Removes the groups that begin before {@code start}, and adds the complete ones. */
+  private void updateGroups(long start, long windowEnd, boolean isGrouped) {
     for (int index = 1; index < levels.size(); index++) {
       Level<A> level = levels.get(index);
       long spanMillis = level.spanMillis();
@@ -75,13 +120,6 @@ final class PaneTree<A> {
         if (group != null) level.accumulatorsByEnd().putValue(end, group);
       }
     }
-    A merged = mergeRange(levels.size() - 1, start, windowEnd);
-    if (merged == null) {
-      isGroupedState.clearValue();
-    } else if (!isGrouped) {
-      isGroupedState.setValue(true);
-    }
-    return merged;
   }
 
   /** Covers the range with the longest groups that fit, up to those of {@code maxLevelIndex}. */

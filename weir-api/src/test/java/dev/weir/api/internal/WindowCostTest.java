@@ -165,7 +165,7 @@ class WindowCostTest {
     for (long time = 0; time < recordCount; time++) addRecords(time, LongStream.of(0));
     fireTimers(Long.MAX_VALUE);
     assertThat(results).hasSize(3599 + recordCount);
-    assertThat(registry.getAccessCount()).isLessThan(40L * results.size());
+    assertThat(registry.getAccessCount()).isLessThan(20L * results.size());
   }
 
   @ParameterizedTest

@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * One endless partition whose records are their offsets, at a limited rate. They arrive in bursts,
  * one every {@code burstPeriodMillis}.
  */
-record CountingSource(long recordsPerSecond, long burstPeriodMillis) implements Source<Long> {
+public record CountingSource(long recordsPerSecond, long burstPeriodMillis)
+    implements Source<Long> {
   @Override
   public String describeLocation() {
     return "the natural numbers";

@@ -8,6 +8,7 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.runtime.control.JobDefinition;
@@ -23,6 +24,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +36,9 @@ final class StateUpgradeTest {
   private static final String JOB_NAME = "plans";
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final BigDecimal PRICE = new BigDecimal("0.10");
+
+  /** That many entries of an ordered state take several pages. */
+  private static final int ORDERED_COUNT = 300;
 
   private enum FirstPlan {
     FLAT,
@@ -125,6 +130,31 @@ final class StateUpgradeTest {
         });
   }
 
+  @Test
+  void checksAndDropsOrderedStateLikeOthers() {
+    otherDeclarations = registry -> registry.createOrderedState("sorted", Long.class, Long.class);
+    runScript(
+        () -> {
+          stopJob();
+          otherDeclarations =
+              registry -> registry.createOrderedState("sorted", Integer.class, Long.class);
+          assertThatThrownBy(() -> submitJob(1))
+              .hasMessageContainingAll("state sorted", "ordered<long>", "ordered<int>");
+          otherDeclarations =
+              registry -> registry.createOrderedState("sorted", Long.class, String.class);
+          assertThatThrownBy(() -> submitJob(1))
+              .hasMessageContainingAll("state sorted", "of long", "of string");
+          otherDeclarations = _ -> {};
+          assertThatThrownBy(() -> submitJob(1)).hasMessageContaining("dropState(\"sorted\")");
+
+          otherDeclarations = registry -> registry.dropState("sorted");
+          submitJob(3);
+          addPartition("FLAT");
+
+          assertThat(readRows().getLast()).isEqualTo(createRow("FLAT", 2));
+        });
+  }
+
   /** Each state returns the key's plan; the list once for each record. */
   private static List<Object> createRow(String plan, int recordCount) {
     List<String> plans = Stream.generate(() -> '"' + plan + '"').limit(recordCount + 2).toList();
@@ -170,8 +200,16 @@ final class StateUpgradeTest {
     TimeMapState<E> history =
         registry.declareTimeMapState("history", Codecs.forClass(type), Duration.ofDays(1));
     ListState<E> list = declaresList ? registry.declareListState("list", type) : null;
+    OrderedState<Long, E> ordered = registry.createOrderedState("ordered", Long.class, type);
     return (_, context) -> {
       E plan = context.getKey();
+      if (ordered.isEmpty()) {
+        for (long index = 0; index < ORDERED_COUNT; index++) ordered.putValue(index, plan);
+      }
+      ordered.putValue(0L, plan);
+      List<E> orderedPlans = new ArrayList<>();
+      ordered.scanRange(null, null, (_, value) -> orderedPlans.add(value));
+      assertThat(orderedPlans).isEqualTo(Collections.nCopies(ORDERED_COUNT, plan));
       BigDecimal previous = totals.getValue(plan);
       BigDecimal total = previous == null ? PRICE : previous.add(PRICE);
       totals.putValue(plan, total);

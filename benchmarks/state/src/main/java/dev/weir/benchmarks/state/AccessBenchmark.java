@@ -20,12 +20,13 @@ import picocli.CommandLine.Option;
 final class AccessBenchmark implements Callable<Integer> {
   enum WorkloadKind {
     METER,
-    PROFILE
+    PROFILE,
+    ORDERED
   }
 
   @Mixin BackendOptions backendOptions = new BackendOptions();
 
-  @Option(names = "--workload", description = "meter or profile")
+  @Option(names = "--workload", description = "meter, profile or ordered")
   WorkloadKind workloadKind = WorkloadKind.METER;
 
   @Option(names = "--keys", description = "The number of keys.")
@@ -46,6 +47,12 @@ final class AccessBenchmark implements Callable<Integer> {
   @Option(names = "--late-per-mille", description = "The meter records that update the history.")
   int latePerMille;
 
+  @Option(names = "--entries", description = "For each key of the ordered workload.")
+  long entryCount = 1;
+
+  @Option(names = "--pattern", description = "Of the ordered workload: ${COMPLETION-CANDIDATES}")
+  OrderedWorkload.AccessPattern pattern = OrderedWorkload.AccessPattern.QUEUE;
+
   @Override
   public Integer call() throws IOException {
     Path directory = backendOptions.createDirectory();
@@ -58,8 +65,11 @@ final class AccessBenchmark implements Callable<Integer> {
           switch (workloadKind) {
             case METER -> new MeterWorkload(store, keyCount, recordsPerWindow, latePerMille);
             case PROFILE -> new ProfileWorkload(store, keyCount);
+            case ORDERED -> new OrderedWorkload(store, pattern, keyCount, entryCount);
           };
-      measureWorkload(new StoreDriver(store, workload, objects, executor), workload);
+      StoreDriver driver = new StoreDriver(store, workload, objects, executor);
+      if (workloadKind == WorkloadKind.ORDERED) driver.processRecords(keyCount * entryCount);
+      measureWorkload(driver, workload);
     } finally {
       Measurements.deleteDirectory(directory);
     }
