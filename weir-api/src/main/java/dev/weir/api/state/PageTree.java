@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality")
 final class PageTree {
   /** A larger page is split, unless it has too few entries; see journal/ordered-state.md. */
-  private static final int MAX_PAGE_BYTES = 1024;
+  private static final int MAX_PAGE_BYTES = 512;
 
   /** A page that a removal leaves below this size is merged with a sibling, if both fit. */
   private static final int MIN_PAGE_BYTES = MAX_PAGE_BYTES / 4;
