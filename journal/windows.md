@@ -25,7 +25,7 @@ is all that is shuffled. Windows therefore need no codec for their input, and ev
 ## State
 
 - Panes are map entries, read by point lookups. Scanning the map would be quadratic when a stalled partition lets future panes pile up.
-  Each result costs `size / slide` lookups, hence the limit of 3,600.
+  Each result first cost `size / slide` lookups, hence the limit of 3,600; [window-costs.md](window-costs.md) replaced that.
 - A key's open sessions are one value, with one timer at or before the first end, which is moved only when it fires. Extending a
   session deletes no timer. The cost is linear in the key's open sessions, as in Flink.
 - Size, slide and gap are part of the state's schema. Otherwise an upgrade that changed them would merge panes of another alignment.

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.OrderedState.Entry;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -131,6 +134,23 @@ class OrderedStateTest {
     for (long key = 1; key < 9_999; key++) state.removeValue(key);
     assertThat(registry.getValueCount()).isOne();
     assertThat(registry.getStoredBytes()).isLessThan(40);
+  }
+
+  @Test
+  void readsPagesOfTheFirstFormat() {
+    Codec<String> hexCodec =
+        Codecs.createCodec(
+            "hex",
+            (hex, output) -> output.writeBytes(HexFormat.of().parseHex(hex), 0, hex.length() / 2),
+            _ -> "");
+    registry.declareValueState("map", hexCodec).setValue("01020207" + "000101" + "01018002");
+    MapState<Long, String> pages = registry.declareMapState("map.pages", Codecs.LONG, hexCodec);
+    pages.putValue(1L, "000108" + "0402" + "7fffffff" + "0161");
+    pages.putValue(2L, "000108" + "0402" + "80000005" + "0162");
+    OrderedState<Integer, String> state =
+        registry.createOrderedState("map", Integer.class, String.class);
+    assertThat(state.getFloorEntry(4)).isEqualTo(new Entry<>(-1, "a"));
+    assertThat(state.getValue(5)).isEqualTo("b");
   }
 
   @Test
