@@ -29,5 +29,5 @@ Jobs of `4bcc293`, `6e56040` and `2600439c` resumed exactly. Not tested: a real 
 
 ## Unexplained
 
-`benchmarks/variants/renewal-without-read.patch` saves one ZooKeeper read for each renewal, and shifts the simulator's schedules. On `34578c12`, seed 899 then leaves bundles
-of epoch 1 uncollected, and `JobProgressTest` sees one more epoch. The cause is unknown, so the patch is not applied.
+A patch saved one ZooKeeper read for each renewal, and shifted the simulator's schedules. On `34578c12`, seed 899 then leaves bundles
+of epoch 1 uncollected, and `JobProgressTest` sees one more epoch. The cause is unknown. The change was applied later ([fixed costs](fixed-costs.md)).

@@ -86,14 +86,18 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
             settings,
             loop,
             standbyConnection::getUnreachableTickCount,
-            this::handleLeaderRecord,
+            record -> {
+              handleLeaderRecord(record);
+              standbyConnection.followLeader(
+                  record); // It resets the ticks that a new leader reads.
+            },
             this::getConnectivity);
   }
 
   public void start() {
     platform.transport().acceptConnections(new ReportListener());
     loop.execute(election::pollLeader);
-    loop.execute(standbyConnection::start);
+    loop.execute(standbyConnection::startWithoutLookups);
     loop.execute(new StandbyWarmUp(platform, loop, () -> leader == null)::scheduleRound);
     platform.scheduler().getBlockingExecutor().execute(MessageCodec::loadCodecs);
   }

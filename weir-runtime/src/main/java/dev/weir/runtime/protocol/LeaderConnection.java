@@ -77,9 +77,22 @@ public final class LeaderConnection {
     this.listener = listener;
   }
 
+  /** Starts a connection that reads the leader record itself. */
   public void start() {
     lookUpLeader();
-    loop.repeatEvent(Timeouts.TICK, this::handleTick);
+    loop.repeatEvent(
+        Timeouts.TICK,
+        () -> {
+          countTick();
+          lookUpLeaderIfDue();
+        });
+  }
+
+  /**
+   * Starts a connection whose owner passes the leader record to {@link #followLeader} each tick.
+   */
+  public void startWithoutLookups() {
+    loop.repeatEvent(Timeouts.TICK, this::countTick);
   }
 
   /** Sends {@code report}, or drops it if there is no leader. */
@@ -131,9 +144,12 @@ public final class LeaderConnection {
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
-  private void handleTick() {
+  private void countTick() {
     unreachableTickCount++;
     if (++silentTickCount > Timeouts.CONNECTION_TICKS) disconnect("it is silent");
+  }
+
+  private void lookUpLeaderIfDue() {
     boolean isInDoubt = connection == null || silentTickCount > Timeouts.SILENCE_TICKS;
     // Lookups by all workers in each tick would delay the takeover that a spare will announce.
     int periodTickCount =
@@ -149,12 +165,17 @@ public final class LeaderConnection {
         () -> LeaderRecord.readLeader(platform.metadata()),
         leader -> {
           isLookingUp = false;
-          leader.ifPresent(record -> followLeader(record, () -> openConnection(record.address())));
+          leader.ifPresent(this::followLeader);
         },
         failure -> {
           isLookingUp = false;
           LOG.debug("Cannot read the leader record", failure);
         });
+  }
+
+  /** Connects to {@code leader}, unless there is a connection of its term. */
+  public void followLeader(LeaderRecord leader) {
+    followLeader(leader, () -> openConnection(leader.address()));
   }
 
   private void followLeader(LeaderRecord leader, Supplier<Connection> connector) {
@@ -211,7 +232,11 @@ public final class LeaderConnection {
   private final class FrameListener implements ConnectionListener {
     @Override
     public void handleFrame(Connection source, byte[] frame) {
-      if (Arrays.equals(frame, PING)) source.sendFrame(PONG);
+      if (Arrays.equals(frame, PING)) {
+        source.sendFrame(PONG);
+        loop.execute(() -> handleCommand(source, new Command.Ping()));
+        return;
+      }
       // Decoding a deployment in cold code would delay the next pong.
       loop.execute(
           () -> {

@@ -68,6 +68,10 @@ public final class LeaderElection {
   private long lastVersion = MetadataStore.ABSENT;
   private long renewalNanos;
   private long writtenTerm;
+
+  /** The version that the previous poll has written, if it wrote one. */
+  private long writtenVersion = MetadataStore.ABSENT;
+
   private int unchangedReadCount;
   private boolean hasLed;
   private int deferralPollCount;
@@ -160,6 +164,14 @@ public final class LeaderElection {
     deferralPollCount = Math.max(0, deferralPollCount - 1);
     int previousUnchangedCount = unchangedReadCount;
     unchangedReadCount = 0;
+    long ownVersion = writtenVersion;
+    writtenVersion = MetadataStore.ABSENT;
+    // A read costs two requests, and the write of a renewal checks the version by itself.
+    if (ownVersion != MetadataStore.ABSENT && current == Connectivity.SUFFICIENT) {
+      Optional<LeaderRecord> renewed =
+          writeRecord(Math.max(writtenTerm, resignedTerm + 1), ownVersion);
+      if (renewed.isPresent()) return renewed;
+    }
     Optional<MetadataStore.Entry> entry = platform.metadata().readEntry(LeaderRecord.KEY);
     if (entry.isEmpty()) return writeRecord(1, MetadataStore.ABSENT);
     LeaderRecord leader = LeaderRecord.FORMAT.decodeDocument(LeaderRecord.KEY, entry.get().value());
@@ -225,6 +237,7 @@ public final class LeaderElection {
       return Optional.empty();
     hasLed = true;
     writtenTerm = term;
+    writtenVersion = expectedVersion + 1;
     renewalNanos = platform.scheduler().getNanos();
     return Optional.of(self);
   }
