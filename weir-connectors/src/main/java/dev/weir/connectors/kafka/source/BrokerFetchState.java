@@ -105,6 +105,7 @@ final class BrokerFetchState {
             FetchResponse.class,
             Duration.ofMillis(longPollMillis + TIMEOUT_MILLIS));
     sendMillis = nowMillis;
+    schedule.recordFetch(nowMillis, hasBacklog);
     overdueMillis = nowMillis + longPollMillis + OVERDUE_MILLIS;
     return overdueMillis;
   }

@@ -10,7 +10,8 @@ import java.util.Collections;
  * journal/kafka-reader.md.
  *
  * <p>Invariant: a fetch that follows a longer pause comes about halfway to the expected barrier, so
- * its records have as much time to be processed as they took to arrive.
+ * its records have as much time to be processed as they took to arrive. Only a reader that has
+ * recently processed each fetch in half of {@link #LEAD_MILLIS} omits the fetch before the last.
  */
 final class FetchSchedule {
   /** The time between fetches near a barrier, and while none is expected. */
@@ -24,11 +25,29 @@ final class FetchSchedule {
 
   private static final int GAP_COUNT = 4;
 
+  /** A reader is slow until this many barriers have passed without a sign of it. */
+  private static final int SLOW_BARRIER_COUNT = 4;
+
   private final ArrayDeque<Long> barrierGapsMillis = new ArrayDeque<>();
   private boolean hasBarrier;
   private long barrierMillis;
 
-  synchronized void recordBarrier(long nowMillis) {
+  private long latestSendMillis;
+  private int remainingSlowCount = SLOW_BARRIER_COUNT;
+
+  synchronized void recordFetch(long nowMillis, boolean hasBacklog) {
+    latestSendMillis = nowMillis;
+    if (hasBacklog) remainingSlowCount = SLOW_BARRIER_COUNT;
+  }
+
+  /** Records that the task has read the last queued record of a partition. */
+  synchronized void recordDrain(long nowMillis) {
+    if (nowMillis - latestSendMillis > LEAD_MILLIS / 2) remainingSlowCount = SLOW_BARRIER_COUNT;
+  }
+
+  synchronized void recordBarrier(long nowMillis, boolean hasQueuedRecords) {
+    remainingSlowCount =
+        hasQueuedRecords ? SLOW_BARRIER_COUNT : Math.max(0, remainingSlowCount - 1);
     if (hasBarrier) barrierGapsMillis.add(nowMillis - barrierMillis);
     if (barrierGapsMillis.size() > GAP_COUNT) barrierGapsMillis.remove();
     hasBarrier = true;
@@ -39,11 +58,14 @@ final class FetchSchedule {
   synchronized long computeDueMillis(long sendMillis) {
     if (barrierGapsMillis.isEmpty()) return sendMillis + INTERVAL_MILLIS;
     long expectedMillis = barrierMillis + Collections.min(barrierGapsMillis);
+    long lastFetchMillis = expectedMillis - LEAD_MILLIS;
+    if (remainingSlowCount == 0
+        && lastFetchMillis - sendMillis >= INTERVAL_MILLIS
+        && lastFetchMillis - sendMillis <= MAX_INTERVAL_MILLIS) return lastFetchMillis;
     long pauseMillis =
         Math.clamp((expectedMillis - sendMillis) / 2, INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     // Rounds to the nearest time that is a whole number of intervals from the last fetch.
     long latestMillis = sendMillis + pauseMillis + INTERVAL_MILLIS / 2;
-    return latestMillis
-        - Math.floorMod(latestMillis - (expectedMillis - LEAD_MILLIS), INTERVAL_MILLIS);
+    return latestMillis - Math.floorMod(latestMillis - lastFetchMillis, INTERVAL_MILLIS);
   }
 }

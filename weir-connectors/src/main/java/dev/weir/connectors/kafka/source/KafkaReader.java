@@ -79,6 +79,7 @@ final class KafkaReader<T> implements SourceReader<T> {
         remainingCount -= recordCount;
         if (chunk.isExhausted()) {
           chunk = queue.removeChunk();
+          if (chunk == null) fetcher.schedule.recordDrain(MonotonicTime.INSTANCE.milliseconds());
         }
       }
     } catch (AmbiguousRecordException exception) {
@@ -117,7 +118,9 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public void recordBarrier() {
-    fetcher.schedule.recordBarrier(MonotonicTime.INSTANCE.milliseconds());
+    fetcher.schedule.recordBarrier(
+        MonotonicTime.INSTANCE.milliseconds(),
+        !fetcher.queues.stream().allMatch(PartitionQueue::isEmpty));
   }
 
   @Override

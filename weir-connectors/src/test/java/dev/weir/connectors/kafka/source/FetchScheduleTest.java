@@ -23,6 +23,28 @@ final class FetchScheduleTest {
     assertThat(outcome.maxAgeMillis()).isEqualTo(LEAD_MILLIS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 50, 2", "1000, 51, 3", "2000, 50, 2", "2000, 51, 2.5"})
+  void omitsFetchOnlyIfRecordsAreReadQuickly(
+      long gapMillis, long drainMillis, double fetchesPerSecond) {
+    assertThat(simulateBarriers(() -> gapMillis, drainMillis))
+        .isEqualTo(new Outcome(fetchesPerSecond, LEAD_MILLIS));
+  }
+
+  @Test
+  void omitsNoFetchAfterBacklogOrUnreadRecords() {
+    FetchSchedule schedule = new FetchSchedule();
+    for (int index = 0; index <= 4; index++) schedule.recordBarrier(1000L * index, false);
+    assertThat(schedule.computeDueMillis(4500)).isEqualTo(4900);
+    schedule.recordFetch(4500, /* hasBacklog= */ true);
+    assertThat(schedule.computeDueMillis(4500)).isEqualTo(4700);
+
+    for (int index = 5; index <= 8; index++) schedule.recordBarrier(1000L * index, false);
+    assertThat(schedule.computeDueMillis(8500)).isEqualTo(8900);
+    schedule.recordBarrier(9000, /* hasQueuedRecords= */ true);
+    assertThat(schedule.computeDueMillis(9500)).isEqualTo(9700);
+  }
+
   @Test
   void keepsAgeWithinAnIntervalAndAHalfWhileBarriersJitter() {
     SplittableRandom random = new SplittableRandom(1);
@@ -39,7 +61,16 @@ final class FetchScheduleTest {
     assertThat(outcome.maxAgeMillis()).isLessThanOrEqualTo(MAX_INTERVAL_MILLIS + LEAD_MILLIS);
   }
 
+  /** Returns the worse figures of a fast and a slow reader. */
   private static Outcome simulateBarriers(LongSupplier gapsMillis) {
+    Outcome slow = simulateBarriers(gapsMillis, LEAD_MILLIS);
+    Outcome fast = simulateBarriers(gapsMillis, 0);
+    return new Outcome(
+        Math.max(slow.fetchesPerSecond(), fast.fetchesPerSecond()),
+        Math.max(slow.maxAgeMillis(), fast.maxAgeMillis()));
+  }
+
+  private static Outcome simulateBarriers(LongSupplier gapsMillis, long drainMillis) {
     FetchSchedule schedule = new FetchSchedule();
     long nowMillis = 0;
     long sendMillis = 0;
@@ -50,6 +81,8 @@ final class FetchScheduleTest {
       long barrierMillis = nowMillis + gapsMillis.getAsLong();
       while (Math.max(nowMillis, schedule.computeDueMillis(sendMillis)) < barrierMillis) {
         sendMillis = Math.max(nowMillis, schedule.computeDueMillis(sendMillis));
+        schedule.recordFetch(sendMillis, false);
+        schedule.recordDrain(sendMillis + drainMillis);
         if (index >= 0) fetchCount++;
       }
       if (index >= 0) {
@@ -57,7 +90,7 @@ final class FetchScheduleTest {
         measuredMillis += barrierMillis - nowMillis;
       }
       nowMillis = barrierMillis;
-      schedule.recordBarrier(nowMillis);
+      schedule.recordBarrier(nowMillis, false);
     }
     return new Outcome(1000.0 * (double) fetchCount / (double) measuredMillis, maxAgeMillis);
   }
