@@ -12,9 +12,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +116,36 @@ class StoreCostTest {
         if (index > 2 * 6000) assertThat(handle.stateByteCount()).isLessThan(fullBytes * 31 / 20);
       }
       assertThat(uploadedBytes).isLessThan(5 * fullBytes * 6 / 5);
+    }
+  }
+
+  /** A round's runs then stay current until the end of the next round. */
+  @Test
+  void mergesNothingWhileEachRoundHasAnotherOrder() throws IOException {
+    int snapshotsPerRound = 15;
+    List<Long> keys = new ArrayList<>(LongStream.range(0, 9000).boxed().toList());
+    Random random = new Random(snapshotsPerRound);
+    try (TestStores stores = new TestStores(null, 256 * MIB, 0)) {
+      TestTask task = stores.restoreTask();
+      task.writeValues(keys.size(), 0);
+      stores.takeCheckpoint();
+      long uploadedBytes = 0;
+      long maxSnapshotBytes = 0;
+      for (int round = 1; round <= 6; round++) {
+        Collections.shuffle(keys, random);
+        for (int index = 0; index < keys.size(); index++) {
+          task.selectKey(keys.get(index));
+          task.values().getFirst().setValue(createValue(keys.get(index) + round));
+          if ((index + 1) % (keys.size() / snapshotsPerRound) != 0) continue;
+          StateHandle handle = stores.takeCheckpoint();
+          long tableBytes = handle.uploadedByteCount() - handle.rootLength();
+          uploadedBytes += tableBytes;
+          maxSnapshotBytes = Math.max(maxSnapshotBytes, tableBytes);
+          assertThat(handle.stateByteCount()).isLessThan(3L * snapshotsPerRound * maxSnapshotBytes);
+        }
+      }
+      long meanSnapshotBytes = uploadedBytes / (6L * snapshotsPerRound);
+      assertThat(maxSnapshotBytes).as("no merged run").isLessThan(meanSnapshotBytes * 3 / 2);
     }
   }
 

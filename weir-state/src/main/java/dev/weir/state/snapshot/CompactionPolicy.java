@@ -27,6 +27,13 @@ final class CompactionPolicy {
    */
   private static final int MAX_OVERLAPPING_RUN_COUNT = 256;
 
+  /**
+   * If all rows change in each round, in any order, a tree has two entries for each row until
+   * retirement drops the earlier round. A merge then leaves a run that makes the next round merge
+   * too.
+   */
+  private static final double MAX_CURRENT_ENTRIES_PER_ROW = 2.75;
+
   private static final int MAX_RUN_COUNT = 16;
   private static final int PACKED_RUN_COUNT = 16;
   private static final int MAX_RUNS_PER_DENSE_TIME = 8;
@@ -39,7 +46,9 @@ final class CompactionPolicy {
     if (treeId != Run.KEY_TREE || !state.isResident()) return MIN_MERGED_RUN_COUNT;
     long entryCount =
         runs.stream().mapToLong(run -> run.estimateOwnShare(run.getEntryCount())).sum();
-    return entryCount < 2 * state.rowCount() ? MIN_CURRENT_RUN_COUNT : MIN_RESIDENT_RUN_COUNT;
+    return (double) entryCount < MAX_CURRENT_ENTRIES_PER_ROW * (double) state.rowCount()
+        ? MIN_CURRENT_RUN_COUNT
+        : MIN_RESIDENT_RUN_COUNT;
   }
 
   /**
