@@ -1,10 +1,9 @@
 package dev.weir.api.codec;
 
+import static dev.weir.api.internal.SignedVarints.VALUE_BITS;
+
 /** A reusable {@link BinaryInput} over an array. */
 public final class ByteArrayInput implements BinaryInput {
-  /** The bits of a varint's bytes that are no continuation flags. */
-  static final long VALUE_BITS = 0x7F7F_7F7F_7F7F_7F7FL;
-
   private byte[] bytes;
   private int position;
 

@@ -1,5 +1,6 @@
 package dev.weir.api.codec;
 
+import dev.weir.api.internal.SignedVarints;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -38,23 +39,11 @@ public final class ByteArrayOutput implements BinaryOutput {
     LittleEndian.putLong(bytes, offset, value);
   }
 
-  /** Writes up to 8 bytes as one word, because a branch on their count is unpredictable. */
   @Override
   public void writeSignedVarLong(long value) {
-    long encoded = (value << 1) ^ (value >> 63);
-    if (length > bytes.length - Long.BYTES) {
-      writeVarLong(encoded);
-      return;
-    }
-    if (encoded >>> 56 != 0) {
-      writeLong(Long.expand(encoded, ByteArrayInput.VALUE_BITS) | ~ByteArrayInput.VALUE_BITS);
-      writeVarLong(encoded >>> 56);
-      return;
-    }
-    long word = Long.expand(encoded, ByteArrayInput.VALUE_BITS);
-    int lastShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
-    LittleEndian.putLong(bytes, length, word | (~ByteArrayInput.VALUE_BITS & ~(-1L << lastShift)));
-    length += lastShift / Byte.SIZE + 1;
+    if (length > bytes.length - SignedVarints.MAX_BYTES)
+      BinaryOutput.super.writeSignedVarLong(value);
+    else length = SignedVarints.putValue(bytes, length, value);
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SignedVarLongTest {
-  /** With fewer than 8 spare bytes, the arrays take the path of the interfaces. */
+  /** With few spare bytes, the arrays take the path of the interfaces. */
   @Test
   void wordAndBytePathsAgreeAtEachChangeOfLength() {
     long[] values =

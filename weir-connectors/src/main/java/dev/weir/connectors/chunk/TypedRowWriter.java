@@ -2,6 +2,7 @@ package dev.weir.connectors.chunk;
 
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.internal.ColumnValues;
+import dev.weir.api.internal.SignedVarints;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
@@ -36,6 +37,11 @@ public final class TypedRowWriter<T> {
   private final boolean takesValues;
 
   private final int[] valueIndexes;
+  private final int maskBytes;
+
+  /** The most bytes of a row without its strings. */
+  private final int maxNumberBytes;
+
   private final ColumnValues current;
   private ColumnValues previous = new ColumnValues(0);
 
@@ -78,6 +84,8 @@ public final class TypedRowWriter<T> {
             && IntStream.of(foundIndexes).allMatch(index -> index >= 0);
     valueIndexes = takesValues ? foundIndexes : IntStream.range(0, columns.length).toArray();
     current = new ColumnValues(columns.length);
+    maskBytes = countMaskBytes(columns.length);
+    maxNumberBytes = maskBytes + columns.length * SignedVarints.MAX_BYTES;
   }
 
   private void writeIndexes(List<Column<T>> selectedColumns, List<Column<T>> allColumns) {
@@ -125,31 +133,39 @@ public final class TypedRowWriter<T> {
 
   private void writeValues(ColumnValues row, ByteArrayOutput output) {
     if (output.getLength() == 0) beginChunk(output);
-    int maskOffset = output.reserveBytes(countMaskBytes(columns.length));
+    int maskOffset = output.reserveBytes(maxNumberBytes);
+    // The loop keeps the array and its offset in registers, and returns to output for a new string.
+    byte[] bytes = output.getArray();
+    int offset = maskOffset + maskBytes;
     long[] numbers = previous.numbers;
     int mask = 0;
     for (int index = 0; index < columns.length; index++) {
-      if (index > 0 && index % Byte.SIZE == 0) {
-        output.getArray()[maskOffset++] = (byte) mask;
+      int bitIndex = index & (Byte.SIZE - 1);
+      if (bitIndex == 0 && index > 0) {
+        bytes[maskOffset++] = (byte) mask;
         mask = 0;
       }
       if (isString[index]) {
         String value = row.strings[valueIndexes[index]];
         if (value.equals(previous.strings[index])) continue;
+        output.truncateTo(offset);
         output.writeString(value);
+        offset = output.reserveBytes(maxNumberBytes);
+        bytes = output.getArray();
         previous.strings[index] = value;
-        mask |= 1 << (index % Byte.SIZE);
+        mask |= 1 << bitIndex;
       } else {
-        long difference = row.numbers[valueIndexes[index]] - numbers[index];
-        numbers[index] += difference;
+        long value = row.numbers[valueIndexes[index]];
+        long difference = value - numbers[index];
+        numbers[index] = value;
         // A branch on the difference would be unpredictable, so the byte of a 0 is removed again.
         int isChanged = (int) ((difference | -difference) >>> (Long.SIZE - 1));
-        output.writeSignedVarLong(difference);
-        output.truncateTo(output.getLength() - 1 + isChanged);
-        mask |= isChanged << (index % Byte.SIZE);
+        offset = SignedVarints.putValue(bytes, offset, difference) - 1 + isChanged;
+        mask |= isChanged << bitIndex;
       }
     }
-    output.getArray()[maskOffset] = (byte) mask;
+    bytes[maskOffset] = (byte) mask;
+    output.truncateTo(offset);
   }
 
   private void beginChunk(ByteArrayOutput output) {

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   final KeyedStore store;
   final KeyedFunction<K, T, R> function;
   private final Codec<K> keyCodec;
+  private final Supplier<K> keyDecoder;
   final Codec<T> recordCodec;
   final DeferredRecords<T> deferred;
   private final HotKeySampler keySampler;
@@ -95,6 +97,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     isWindow =
         function instanceof SlidingWindowOperator || function instanceof SessionWindowOperator;
     keyCodec = node.partitioning().keyCodec();
+    keyDecoder = () -> store.decodeSelectedKey(keyCodec);
     recordCodec = node.partitioning().recordCodec();
     keySampler =
         meter.createKeySampler(key -> String.valueOf(keyCodec.readValue(new ByteArrayInput(key))));
@@ -363,7 +366,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   @Override
   public K getKey() {
     if (callbackKey != null) return callbackKey;
-    K key = latch.computeResult(() -> store.decodeSelectedKey(keyCodec));
+    K key = latch.computeResult(keyDecoder);
     if (isInCheckpointCallback && (key instanceof Long || key instanceof String)) callbackKey = key;
     return key;
   }
