@@ -173,8 +173,7 @@ final class CheckpointUploader {
 
   /** Stores the stages that are complete, if they are large and no other has a snapshot yet. */
   private void uploadCompleteStages() {
-    int stageTaskCount =
-        environment.layout().placement().listTasks(environment.layout().workerIndex()).size();
+    int stageTaskCount = taskCount / environment.plan().getStageCount();
     if (snapshotCount % stageTaskCount != 0
         || Math.min(builtTaskCount, encodedTaskCount) < snapshotCount) return;
     StagedOutput stagedOutput = environment.stagedOutput();

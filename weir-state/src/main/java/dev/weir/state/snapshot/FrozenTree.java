@@ -35,7 +35,6 @@ public record FrozenTree(
       String namePrefix,
       RunWriter.TableSink sink)
       throws IOException {
-    if (changedBytes == 0) return List.of();
     List<Run> runs = new ArrayList<>();
     LargeValueLimit.UPLOADS.runAction(
         rows.getMaxRowBytes(),

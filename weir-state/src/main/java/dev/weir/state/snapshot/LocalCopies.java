@@ -10,6 +10,8 @@ import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -86,12 +88,14 @@ final class LocalCopies {
 
   /** Pins {@code names}, and unpins all others except the later tries of those uploads. */
   synchronized void setPinnedNames(Collection<String> names) {
-    Set<String> unusedNames = new LinkedHashSet<>(pinnedNames);
-    Set<String> usedNames = new LinkedHashSet<>(names);
-    usedNames.forEach(this::pinName);
-    unusedNames.removeIf(name -> UploadNames.containsAnyTry(usedNames, name));
-    pinnedNames.removeAll(unusedNames);
-    unusedNames.forEach(files::unpinName);
+    Set<String> usedNames = new HashSet<>(names);
+    names.forEach(this::pinName);
+    for (Iterator<String> iterator = pinnedNames.iterator(); iterator.hasNext(); ) {
+      String name = iterator.next();
+      if (UploadNames.containsAnyTry(usedNames, name)) continue;
+      iterator.remove();
+      files.unpinName(name);
+    }
   }
 
   void deleteUnpinnedFiles() {

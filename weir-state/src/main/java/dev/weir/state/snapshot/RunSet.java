@@ -43,7 +43,9 @@ public final class RunSet {
   }
 
   public static List<Table> listTables(List<Run> runs) {
-    return runs.stream().flatMap(run -> run.getTables().stream()).toList();
+    List<Table> tables = new ArrayList<>(runs.size());
+    for (Run run : runs) tables.addAll(run.getTables());
+    return tables;
   }
 
   /** Estimates the stored bytes that belong to the key groups of {@code runs}. */

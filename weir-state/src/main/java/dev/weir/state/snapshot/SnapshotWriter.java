@@ -226,6 +226,7 @@ public final class SnapshotWriter {
     }
 
     private void writeTree(FrozenTree tree) throws IOException {
+      if (tree.changedBytes() == 0) return;
       if (!tree.rows().tryAddReference()) {
         checkOpen();
         throw new IllegalStateException("The rows of an open store were released");

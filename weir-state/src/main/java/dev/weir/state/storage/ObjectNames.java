@@ -1,6 +1,5 @@
 package dev.weir.state.storage;
 
-import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +14,7 @@ import java.util.regex.Pattern;
 public final class ObjectNames {
   public static final String DATA_PREFIX = "data/";
 
+  private static final int CHECKPOINT_DIGIT_COUNT = 12;
   private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e(\\d+)-.+");
   private static final Pattern MANIFEST_PATTERN =
       Pattern.compile(DATA_PREFIX + "\\d{12}-e\\d+-manifest(-[\\w-]+)?");
@@ -52,7 +52,9 @@ public final class ObjectNames {
 
   /** Is like {@link Namer#createName}, for a {@code suffix} that has random bits of its own. */
   public static String createName(long checkpoint, long epoch, String suffix) {
-    return String.format(Locale.ROOT, "%s%012d-e%d-%s", DATA_PREFIX, checkpoint, epoch, suffix);
+    String digits = Long.toString(checkpoint);
+    String padding = "0".repeat(Math.max(0, CHECKPOINT_DIGIT_COUNT - digits.length()));
+    return DATA_PREFIX + padding + digits + "-e" + epoch + "-" + suffix;
   }
 
   /** Returns the checkpoint in {@code name}, if {@link #createName} created it. */

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
  * replicated store may then lose or hide a second write of that name although it confirmed it.
  */
 public final class UploadNames implements Supplier<String> {
-  private static final Pattern TRY_SUFFIX = Pattern.compile("-try\\d+$");
+  private static final String TRY_PREFIX = "-try";
+  private static final Pattern TRY_SUFFIX = Pattern.compile(TRY_PREFIX + "\\d+$");
 
   private final String firstName;
   private int tryCount;
@@ -23,7 +24,7 @@ public final class UploadNames implements Supplier<String> {
 
   @Override
   public String get() {
-    return ++tryCount == 1 ? firstName : firstName + "-try" + tryCount;
+    return ++tryCount == 1 ? firstName : firstName + TRY_PREFIX + tryCount;
   }
 
   /**
@@ -36,6 +37,6 @@ public final class UploadNames implements Supplier<String> {
 
   /** Returns the name of the first try of the upload that has used {@code name}. */
   public static String getFirstName(String name) {
-    return TRY_SUFFIX.matcher(name).replaceFirst("");
+    return name.contains(TRY_PREFIX) ? TRY_SUFFIX.matcher(name).replaceFirst("") : name;
   }
 }

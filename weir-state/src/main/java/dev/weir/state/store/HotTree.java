@@ -13,7 +13,6 @@ import dev.weir.state.snapshot.FrozenTree;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.RunLookup;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -276,11 +275,10 @@ final class HotTree {
     List<Run> runs = coldReader.getRuns(treeId);
     boolean isAllDirty = !hasOtherEntries && table.getDirtyBytes() == table.getLiveBytes();
     int maxRetiredSequence = !isResident ? 0 : isAllDirty ? sequence : retirableSequence;
-    retiredSequence =
-        Arrays.stream(RetirementScan.findBoundaries(runs))
-            .filter(end -> end <= maxRetiredSequence)
-            .max()
-            .orElse(0);
+    retiredSequence = 0;
+    for (int end : RetirementScan.findBoundaries(runs)) {
+      if (end <= maxRetiredSequence) retiredSequence = end;
+    }
     boolean keepsRuns = !runs.isEmpty() && runs.getFirst().getMaxSequence() > retiredSequence;
     // A scan reads the stamps of the whole table.
     unscannedBytes += getChangedBytes();

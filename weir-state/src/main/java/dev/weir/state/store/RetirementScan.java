@@ -55,17 +55,19 @@ final class RetirementScan {
     totalBytes = 0;
   }
 
-  /** Returns, in ascending order, the sequence numbers that end a run and lie inside none. */
+  /**
+   * Returns, in ascending order, the sequence numbers that end a run and lie inside none. {@code
+   * runs} are in descending order of their ends.
+   */
   static int[] findBoundaries(List<Run> runs) {
-    return runs.stream()
-        .mapToInt(Run::getMaxSequence)
-        .sorted()
-        .distinct()
-        .filter(
-            end ->
-                runs.stream()
-                    .noneMatch(run -> run.getMinSequence() <= end && end < run.getMaxSequence()))
-        .toArray();
+    int[] boundaries = new int[runs.size()];
+    int start = boundaries.length;
+    int minSequence = Integer.MAX_VALUE;
+    for (Run run : runs) {
+      if (run.getMaxSequence() < minSequence) boundaries[--start] = run.getMaxSequence();
+      minSequence = Math.min(minSequence, run.getMinSequence());
+    }
+    return Arrays.copyOfRange(boundaries, start, boundaries.length);
   }
 
   /** Visits one page, and returns true if {@link #dirtyOldestRows} is next. */

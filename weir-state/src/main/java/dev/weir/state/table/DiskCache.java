@@ -290,7 +290,7 @@ public final class DiskCache {
       CachedFile file = new CachedFile(jobDirectory.resolve(key.fileName()), length);
       boolean isWritten = false;
       try {
-        createPrivateDirectories(jobDirectory);
+        if (!Files.isDirectory(jobDirectory)) createPrivateDirectories(jobDirectory);
         try (OutputStream output = new FileOutputStream(file.path.toFile())) {
           for (int offset = 0; offset < length; offset += WRITE_BYTES) {
             output.write(bytes, offset, Math.min(WRITE_BYTES, length - offset));
