@@ -26,6 +26,7 @@ import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one query on a Flink cluster inside this process. The arguments are {@code sql|datastream
@@ -153,7 +154,7 @@ public final class FlinkRunner {
     @Override
     public void write(T record, Context context) {
       if (record instanceof Row row) {
-        for (int index = 0; index < row.getArity(); index++) addValue(row.getFieldAs(index));
+        for (int index = 0; index < row.getArity(); index++) addValue(row.getField(index));
         boolean isAdded = row.getKind() == RowKind.INSERT || row.getKind() == RowKind.UPDATE_AFTER;
         rows.addRow(rows.takeRowHash(), isAdded ? 1 : -1);
       } else {
@@ -163,9 +164,10 @@ public final class FlinkRunner {
       }
     }
 
-    private void addValue(Object value) {
+    private void addValue(@Nullable Object value) {
       rows.addColumn(
           switch (value) {
+            case null -> 0; // Only in a row that is replaced later.
             case Long number -> number;
             case LocalDateTime time -> time.toInstant(ZoneOffset.UTC).toEpochMilli();
             case BigDecimal decimal -> decimal.toPlainString().hashCode();
