@@ -16,4 +16,9 @@ public interface Combiner<T> {
    * the stream's only consumer.
    */
   T mergeRecords(T accumulated, T record);
+
+  /** Returns whether {@code accumulated} is to be emitted instead of merged with another record. */
+  default boolean isFull(T accumulated) {
+    return false;
+  }
 }

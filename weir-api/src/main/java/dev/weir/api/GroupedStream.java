@@ -100,15 +100,20 @@ public final class GroupedStream<K, T> {
     if (count < 1)
       throw new ConfigurationException("Invalid count=%d: expected at least 1".formatted(count));
     TimedResultStream<T, T> records = separateLateRecords(name);
-    Codec<T> codec = partitioning.recordCodec();
-    DataStream<R> rows =
+    // The complement reverses the order of the scores without an overflow.
+    BufferedInput<K, T> buffered =
         new KeyedStream<>(records, partitioning)
-            .tagWithSource()
-            .applyFunction(
-                name,
-                registry ->
-                    new TopOperator<K, T, R>(
-                        registry, endSelector, codec, count, scoreSelector, function));
+            .createInput(
+                record -> ~scoreSelector.applyAsLong(record),
+                /* isEventTime= */ false,
+                /* ordersTies= */ true);
+    DataStream<R> rows =
+        buffered.applyOperator(
+            name,
+            buffered.createBatches(name, /* isRight= */ false),
+            registry ->
+                new TopOperator<K, T, R>(
+                    registry, endSelector, partitioning.recordCodec(), count, function));
     return new UpsertResults<>(rows, new LateRecords<>(records.getLateRecords()));
   }
 

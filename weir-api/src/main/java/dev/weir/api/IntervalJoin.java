@@ -1,6 +1,7 @@
 package dev.weir.api;
 
-import dev.weir.api.internal.operator.TimedInput;
+import dev.weir.api.internal.operator.IntervalJoinOperator;
+import dev.weir.api.internal.operator.MatchRange;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * higher of those as its watermark.
  */
 public final class IntervalJoin<A, B> extends StreamJoin<A, B> {
-  IntervalJoin(TimedInput<A> left, TimedInput<B> right, OperatorFactory<A, B> factory) {
-    super(left, right, factory);
+  <K> IntervalJoin(BufferedInput<K, A> left, BufferedInput<K, B> right, MatchRange range) {
+    super(left, right, (registry, join) -> new IntervalJoinOperator<>(registry, join, range));
   }
 
   /** Also emits one result, with a null left record, for each right record without a match. */

@@ -1,7 +1,5 @@
 package dev.weir.api;
 
-import dev.weir.api.internal.operator.JoinDefinition;
-
 /**
  * The results, of type {@code R}, of a join of records of types {@code A} and {@code B}. A job must
  * consume the late records of both inputs, or call {@link #discardLateRecords}.
@@ -10,14 +8,10 @@ public final class JoinResultStream<A, B, R> extends DataStream<R> {
   private final LateRecords<A> lateLeft;
   private final LateRecords<B> lateRight;
 
-  JoinResultStream(String name, FunctionStream<R> results, JoinDefinition<A, B, R> join) {
+  JoinResultStream(DataStream<R> results, LateRecords<A> lateLeft, LateRecords<B> lateRight) {
     super(results.pipeline, results.ports);
-    lateLeft =
-        LateRecords.requireConsumer(
-            results.getSideOutput(join.left().lateTag()), "join", name, "getLateLeftRecords");
-    lateRight =
-        LateRecords.requireConsumer(
-            results.getSideOutput(join.right().lateTag()), "join", name, "getLateRightRecords");
+    this.lateLeft = lateLeft;
+    this.lateRight = lateRight;
   }
 
   /** Returns the left records that were late. They are in no result, not even an outer one. */

@@ -4,16 +4,14 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Partitioning;
 import dev.weir.api.graph.Port;
+import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.operator.AsOfJoinOperator;
 import dev.weir.api.internal.operator.DeduplicationOperator;
 import dev.weir.api.internal.operator.EventTimes;
-import dev.weir.api.internal.operator.IntervalJoinOperator;
-import dev.weir.api.internal.operator.JoinDefinition;
 import dev.weir.api.internal.operator.MatchRange;
-import dev.weir.api.internal.operator.OperatorRuntime;
+import dev.weir.api.internal.operator.OperatorInput;
+import dev.weir.api.internal.operator.RecordBatch;
 import dev.weir.api.internal.operator.SortOperator;
-import dev.weir.api.internal.operator.TaggedValue;
-import dev.weir.api.internal.operator.TimedInput;
 import dev.weir.api.internal.table.TableFunction;
 import dev.weir.api.internal.table.TablePartitioning;
 import dev.weir.api.internal.table.TableSchema;
@@ -31,10 +29,6 @@ import java.util.stream.Stream;
 
 /** A stream that is partitioned by a key of type {@code K}. */
 public final class KeyedStream<K, T> {
-  private static final String LATE = "late-records";
-  private static final String LATE_LEFT = "late-left-records";
-  private static final String LATE_RIGHT = "late-right-records";
-
   private final DataStream<T> input;
   private final Partitioning<K, T> partitioning;
   private final List<Table<?, ?>> tables;
@@ -151,13 +145,7 @@ public final class KeyedStream<K, T> {
       String name,
       KeyedStream<K, B> second,
       Function<StateRegistry, TwoInputFunction<K, T, B, R>> factory) {
-    String firstSchema = partitioning.keyCodec().getSchema();
-    String secondSchema = second.partitioning.keyCodec().getSchema();
-    if (!firstSchema.equals(secondSchema)) {
-      throw new ConfigurationException(
-          "The inputs of \"%s\" have the key schemas %s and %s; expected equal schemas"
-              .formatted(name, firstSchema, secondSchema));
-    }
+    checkKeySchemas(name, partitioning, second.partitioning);
     DataStream<TaggedRecord<T, B>> firstRecords = input.mapRecords(TaggedRecord.First::new);
     return new KeyedStream<>(
             firstRecords.unionWith(second.input.mapRecords(TaggedRecord.Second::new)),
@@ -207,18 +195,9 @@ public final class KeyedStream<K, T> {
       ToLongFunction<? super B> rightTime,
       MatchRange range) {
     return new IntervalJoin<>(
-        createTimedInput(leftTime, LATE_LEFT),
-        right.createTimedInput(rightTime, LATE_RIGHT),
-        new StreamJoin.OperatorFactory<>() {
-          @Override
-          public <R> FunctionStream<R> addOperator(String name, JoinDefinition<T, B, R> join) {
-            return prepareOperator()
-                .applyTwoInputFunction(
-                    name,
-                    right.prepareOperator(),
-                    registry -> new IntervalJoinOperator<>(registry, join, range));
-          }
-        });
+        createInput(leftTime, range.isBounded(), /* ordersTies= */ false),
+        right.createInput(rightTime, range.isBounded(), /* ordersTies= */ false),
+        range);
   }
 
   /**
@@ -249,18 +228,9 @@ public final class KeyedStream<K, T> {
       ToLongFunction<? super B> rightTime,
       long maxAgeMillis) {
     return new StreamJoin<>(
-        createTimedInput(leftTime, LATE_LEFT),
-        right.createTimedInput(rightTime, LATE_RIGHT),
-        new StreamJoin.OperatorFactory<>() {
-          @Override
-          public <R> FunctionStream<R> addOperator(String name, JoinDefinition<T, B, R> join) {
-            return tagWithSource()
-                .applyTwoInputFunction(
-                    name,
-                    right.tagWithSource(),
-                    registry -> new AsOfJoinOperator<>(registry, join, maxAgeMillis));
-          }
-        });
+        createOrderedInput(leftTime),
+        right.createOrderedInput(rightTime),
+        (registry, join) -> new AsOfJoinOperator<>(registry, join, maxAgeMillis));
   }
 
   /**
@@ -284,8 +254,11 @@ public final class KeyedStream<K, T> {
    * encoding decide.
    */
   public TimedResultStream<T, T> sortByTime(String name, ToLongFunction<? super T> timeSelector) {
-    TimedInput<T> timed = createTimedInput(timeSelector, LATE);
-    return applyTimedOperator(name, "sort", timed, registry -> new SortOperator<>(registry, timed));
+    return applyTimedOperator(
+        name,
+        "sort",
+        timeSelector,
+        registry -> new SortOperator<>(registry, partitioning.recordCodec()));
   }
 
   /**
@@ -295,17 +268,17 @@ public final class KeyedStream<K, T> {
   public TimedResultStream<T, T> deduplicateRecords(
       String name, ToLongFunction<? super T> timeSelector, Duration retention) {
     long retentionMillis = EventTimes.convertToMillis("retention", retention, 1);
-    TimedInput<T> timed = createTimedInput(timeSelector, LATE);
     return applyTimedOperator(
         name,
         "deduplication",
-        timed,
-        registry -> new DeduplicationOperator<>(registry, timed, retentionMillis));
+        timeSelector,
+        registry ->
+            new DeduplicationOperator<>(registry, partitioning.recordCodec(), retentionMillis));
   }
 
   /** Groups the records for running results. Each key's state is kept forever. */
   public GroupedStream<K, T> groupUnbounded() {
-    return new GroupedStream<>(prepareOperator().input, partitioning, null);
+    return new GroupedStream<>(getOperatorInput(), partitioning, null);
   }
 
   /**
@@ -316,45 +289,46 @@ public final class KeyedStream<K, T> {
    * @param endSelector returns a key's end, exclusive, in epoch milliseconds
    */
   public GroupedStream<K, T> groupUntil(ToLongFunction<? super K> endSelector) {
-    return new GroupedStream<>(prepareOperator().input, partitioning, endSelector);
+    return new GroupedStream<>(getOperatorInput(), partitioning, endSelector);
   }
 
   private TimedResultStream<T, T> applyTimedOperator(
       String name,
       String operator,
-      TimedInput<T> timed,
-      Function<StateRegistry, KeyedFunction<K, TaggedValue<T>, T>> factory) {
-    FunctionStream<T> results = tagWithSource().applyFunction(name, factory);
+      ToLongFunction<? super T> timeSelector,
+      Function<StateRegistry, KeyedFunction<K, Pane<K, RecordBatch>, T>> factory) {
+    BufferedInput<K, T> buffered = createOrderedInput(timeSelector);
+    var batches = buffered.createBatches(name, /* isRight= */ false);
     return new TimedResultStream<>(
-        results,
-        LateRecords.requireConsumer(results.getSideOutput(timed.lateTag()), operator, name));
+        buffered.applyOperator(name, batches, factory),
+        buffered.requireLateConsumer(batches, operator, name, "getLateRecords"));
   }
 
-  private TimedInput<T> createTimedInput(ToLongFunction<? super T> timeSelector, String lateName) {
-    return new TimedInput<>(partitioning.recordCodec(), timeSelector, new OutputTag<>(lateName));
+  private BufferedInput<K, T> createOrderedInput(ToLongFunction<? super T> timeSelector) {
+    return createInput(timeSelector, /* isEventTime= */ true, /* ordersTies= */ true);
   }
 
-  /** Returns the input of a built-in operator. No result of one depends on the arrival order. */
-  private KeyedStream<K, T> prepareOperator() {
-    if (tables.isEmpty() && reads.isEmpty()) return ignoreOrder();
+  BufferedInput<K, T> createInput(
+      ToLongFunction<? super T> timeSelector, boolean isEventTime, boolean ordersTies) {
+    OutputTag<T> lateTag = isEventTime ? new OutputTag<>("late-records") : null;
+    return new BufferedInput<>(
+        getOperatorInput(),
+        partitioning,
+        new OperatorInput<>(partitioning.recordCodec(), timeSelector, lateTag, ordersTies));
+  }
+
+  private DataStream<T> getOperatorInput() {
+    if (tables.isEmpty() && reads.isEmpty()) return input;
     throw new ConfigurationException(
         "connectTable and declareRead apply only to applyFunction and applyTwoInputFunction");
   }
 
-  /** Returns the input of an operator that orders ties, with each record's source rank. */
-  KeyedStream<K, TaggedValue<T>> tagWithSource() {
-    return prepareOperator()
-        .input
-        .<TaggedValue<T>>applyFunction(
-            input.pipeline.createName("tag"),
-            (record, context) ->
-                context.emitRecord(
-                    new TaggedValue<>(
-                        OperatorRuntime.fromContext(context).getSourceRank(), record)))
-        .<K>partitionByKey(
-            tagged -> partitioning.keySelector().apply(tagged.value()),
-            partitioning.keyCodec(),
-            TaggedValue.createCodec("source", partitioning.recordCodec()))
-        .ignoreOrder();
+  static void checkKeySchemas(String name, Partitioning<?, ?> first, Partitioning<?, ?> second) {
+    String firstSchema = first.keyCodec().getSchema();
+    String secondSchema = second.keyCodec().getSchema();
+    if (firstSchema.equals(secondSchema)) return;
+    throw new ConfigurationException(
+        "The inputs of \"%s\" have the key schemas %s and %s; expected equal schemas"
+            .formatted(name, firstSchema, secondSchema));
   }
 }

@@ -1,7 +1,9 @@
 package dev.weir.api;
 
+import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.operator.JoinDefinition;
-import dev.weir.api.internal.operator.TimedInput;
+import dev.weir.api.internal.operator.RecordBatch;
+import dev.weir.api.state.StateRegistry;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -12,18 +14,21 @@ import org.jspecify.annotations.Nullable;
  * threads. Results have no partition and no offset.
  */
 public sealed class StreamJoin<A, B> permits IntervalJoin {
-  /** Adds the operator of a join to the pipeline. */
+  /** Creates the operator of a join. */
   interface OperatorFactory<A, B> {
-    <R> FunctionStream<R> addOperator(String name, JoinDefinition<A, B, R> join);
+    KeyedFunction<Object, Pane<Object, RecordBatch>, Object> createOperator(
+        StateRegistry registry, JoinDefinition<A, B, Object> join);
   }
 
-  private final TimedInput<A> left;
-  private final TimedInput<B> right;
+  private final BufferedInput<Object, A> left;
+  private final BufferedInput<Object, B> right;
   private final OperatorFactory<A, B> factory;
 
-  StreamJoin(TimedInput<A> left, TimedInput<B> right, OperatorFactory<A, B> factory) {
-    this.left = left;
-    this.right = right;
+  @SuppressWarnings("unchecked") // The inputs have one key type, which no result depends on.
+  <K> StreamJoin(
+      BufferedInput<K, A> left, BufferedInput<K, B> right, OperatorFactory<A, B> factory) {
+    this.left = (BufferedInput<Object, A>) left;
+    this.right = (BufferedInput<Object, B>) right;
     this.factory = factory;
   }
 
@@ -47,13 +52,30 @@ public sealed class StreamJoin<A, B> permits IntervalJoin {
         (a, b) -> joiner.apply(Objects.requireNonNull(a), b));
   }
 
+  @SuppressWarnings("unchecked") // The operator emits only results of joiner.
   final <R> JoinResultStream<A, B, R> addJoin(
       String name,
       boolean isLeftOuter,
       boolean isRightOuter,
       JoinDefinition.Joiner<A, B, R> joiner) {
-    JoinDefinition<A, B, R> join =
-        new JoinDefinition<>(left, right, isLeftOuter, isRightOuter, joiner);
-    return new JoinResultStream<>(name, factory.addOperator(name, join), join);
+    KeyedStream.checkKeySchemas(name, left.partitioning(), right.partitioning());
+    JoinDefinition<A, B, Object> join =
+        new JoinDefinition<>(
+            left.input().codec(),
+            right.input().codec(),
+            isLeftOuter,
+            isRightOuter,
+            (JoinDefinition.Joiner<A, B, Object>) joiner);
+    var leftBatches = left.createBatches(name, /* isRight= */ false);
+    var rightBatches = right.createBatches(name, /* isRight= */ true);
+    DataStream<Object> results =
+        left.applyOperator(
+            name,
+            leftBatches.unionWith(rightBatches),
+            registry -> factory.createOperator(registry, join));
+    return new JoinResultStream<>(
+        (DataStream<R>) results,
+        left.requireLateConsumer(leftBatches, "join", name, "getLateLeftRecords"),
+        right.requireLateConsumer(rightBatches, "join", name, "getLateRightRecords"));
   }
 }

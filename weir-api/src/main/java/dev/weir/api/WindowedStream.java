@@ -7,7 +7,6 @@ import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.SessionWindowOperator;
 import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.operator.KeyAndValue;
-import dev.weir.api.internal.operator.TaggedValue;
 import dev.weir.api.window.TimeWindow;
 import dev.weir.api.window.WindowFunction;
 import dev.weir.api.window.Windows;
@@ -16,6 +15,8 @@ import java.util.function.ToLongFunction;
 
 /** A stream that is grouped by a key of type {@code K} and by event-time window. */
 public final class WindowedStream<K, T> {
+  private record KeyAndTime<K>(K key, long time) {}
+
   private final DataStream<T> input;
   private final Function<? super T, ? extends K> keySelector;
   private final Codec<K> keyCodec;
@@ -77,7 +78,7 @@ public final class WindowedStream<K, T> {
           "The distinct count \"%s\" has session windows; expected tumbling or sliding windows"
               .formatted(name));
     }
-    WindowResultStream<T, TaggedValue<K>> lastTimesAndKeys =
+    WindowResultStream<T, KeyAndTime<K>> values =
         input
             .windowByKey(
                 record ->
@@ -88,13 +89,13 @@ public final class WindowedStream<K, T> {
             .aggregateRecords(
                 name + "-distinct",
                 Aggregates.countRecords(),
-                (pair, window, _) -> new TaggedValue<>(window.getMaxTimestamp(), pair.key()));
+                (pair, window, _) -> new KeyAndTime<>(pair.key(), window.getMaxTimestamp()));
     DataStream<R> results =
-        lastTimesAndKeys
+        values
             .windowByKey(
-                TaggedValue::value,
+                KeyAndTime::key,
                 keyCodec,
-                TaggedValue::tag,
+                KeyAndTime::time,
                 new Windows.Sliding(slideMillis, slideMillis))
             .<Long, R>aggregateRecords(
                 name,
@@ -103,7 +104,7 @@ public final class WindowedStream<K, T> {
                     function.createResult(
                         key, new TimeWindow(slide.end() - sizeMillis, slide.end()), count))
             .discardLateRecords(); // A window's result is never late at its last time.
-    return new WindowResultStream<>(name, results, lastTimesAndKeys.getLateRecords());
+    return new WindowResultStream<>(name, results, values.getLateRecords());
   }
 
   /** Counts distinct values with the codec of {@link Codecs#forClass}. */

@@ -5,6 +5,7 @@ import dev.weir.api.Combiner;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.operator.RecordBatch;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ public final class Pane<K, A> {
   /** Returns a partial accumulator of a running aggregate, which has no interval. */
   public static <K, A> Pane<K, A> createUntimed(K key, A accumulator) {
     return new Pane<>(key, 0, 0, accumulator);
+  }
+
+  public long getEnd() {
+    return end;
   }
 
   public A getAccumulator() {
@@ -78,6 +83,11 @@ public final class Pane<K, A> {
       @Override
       public boolean isSameGroup(Pane<K, A> first, Pane<K, A> second) {
         return first.end == second.end && first.hasSameKey(second, keyCodec);
+      }
+
+      @Override
+      public boolean isFull(Pane<K, A> merged) {
+        return merged.accumulator instanceof RecordBatch batch && batch.isFull();
       }
 
       @Override

@@ -1,5 +1,6 @@
 package dev.weir.api.state;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,12 @@ public interface OrderedState<K, V> {
   @Nullable V getValue(K key);
 
   void putValue(K key, V value);
+
+  /**
+   * Equals {@link #putValue} for each entry in turn, but is faster if their keys are close to each
+   * other, because it writes each page once.
+   */
+  void putEntries(List<Entry<K, V>> entries);
 
   void removeValue(K key);
 

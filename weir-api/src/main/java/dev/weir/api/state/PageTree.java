@@ -1,8 +1,9 @@
 package dev.weir.api.state;
 
 import dev.weir.api.codec.BinaryInput;
-import dev.weir.api.codec.ByteArrayOutput;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,10 +100,11 @@ final class PageTree {
     return page.isLeaf() ? page.findCeilingIndex(toKey) : page.findChildIndex(toKey) + 1;
   }
 
-  void putEntry(byte[] key, ByteArrayOutput value) {
+  /** The keys of {@code entries} are distinct and ascend. */
+  void putEntries(List<TreePage.EncodedEntry> entries) {
     TreePage savedRoot = readRoot();
     lastPageId = savedRoot.lastPageId;
-    TreePage root = putEntry(savedRoot, /* isLastPage= */ true, key, value);
+    TreePage root = putEntries(savedRoot, /* isLastPage= */ true, entries);
     while (needsSplit(root)) {
       TreePage parent =
           TreePage.createEmptyPage(root.height + 1)
@@ -112,18 +114,23 @@ final class PageTree {
     storeRoot(savedRoot, root);
   }
 
-  private TreePage putEntry(TreePage page, boolean isLastPage, byte[] key, ByteArrayOutput value) {
-    if (page.isLeaf()) {
-      int index = page.findEntry(key);
-      return index >= 0
-          ? page.replaceEntries(index, index + 1, key, value)
-          : page.replaceEntries(~index, ~index, key, value);
+  /** Children are visited in descending order, so a split moves none that is still to be read. */
+  private TreePage putEntries(
+      TreePage page, boolean isLastPage, List<TreePage.EncodedEntry> entries) {
+    if (page.isLeaf()) return page.mergeEntries(entries);
+    TreePage parent = page;
+    for (int endIndex = entries.size(); endIndex > 0; ) {
+      int index = page.findChildIndex(entries.get(endIndex - 1).key);
+      int startIndex = index == 0 ? 0 : endIndex - 1;
+      while (startIndex > 0 && page.compareKey(index, entries.get(startIndex - 1).key) <= 0)
+        startIndex--;
+      boolean isLastChild = isLastPage && index == page.entryCount - 1;
+      TreePage savedChild = readChild(page, index);
+      TreePage child = putEntries(savedChild, isLastChild, entries.subList(startIndex, endIndex));
+      if (child != savedChild) parent = storeGrownChild(parent, index, child, isLastChild);
+      endIndex = startIndex;
     }
-    int index = page.findChildIndex(key);
-    boolean isLastChild = isLastPage && index == page.entryCount - 1;
-    TreePage savedChild = readChild(page, index);
-    TreePage child = putEntry(savedChild, isLastChild, key, value);
-    return child == savedChild ? page : storeGrownChild(page, index, child, isLastChild);
+    return parent;
   }
 
   /** Inner pages keep two children each, so that long keys leave the height logarithmic. */
@@ -141,17 +148,25 @@ final class PageTree {
       pagesById.putValue(parent.getChildId(index), child);
       return parent;
     }
-    int targetBytes = isLastPage ? MAX_PAGE_BYTES : child.getByteCount() / 2;
+    int pageCount = Math.ceilDiv(child.getByteCount(), MAX_PAGE_BYTES);
+    int targetBytes = isLastPage ? MAX_PAGE_BYTES : child.getByteCount() / pageCount;
     int minCount = getMinEntryCount(child);
-    int splitIndex = minCount;
-    while (splitIndex < child.entryCount - minCount
-        && child.getEntryOffset(splitIndex + 1) <= targetBytes) splitIndex++;
-    TreePage grown =
-        parent.replaceChildren(
-            index + 1, index + 1, createSeparator(child, splitIndex), ++lastPageId);
-    grown = storeGrownChild(grown, index + 1, child.removeEntries(0, splitIndex), isLastPage);
-    return storeGrownChild(
-        grown, index, child.removeEntries(splitIndex, child.entryCount), /* isLastPage= */ false);
+    List<TreePage.EncodedEntry> siblings = new ArrayList<>();
+    for (int startIndex = 0, endIndex; startIndex < child.entryCount; startIndex = endIndex) {
+      int startOffset = child.getEntryOffset(startIndex);
+      endIndex = child.entryCount;
+      if (child.getByteCount() - startOffset > MAX_PAGE_BYTES
+          && endIndex - startIndex >= 2 * minCount) {
+        endIndex = startIndex + minCount;
+        while (endIndex < child.entryCount - minCount
+            && child.getEntryOffset(endIndex + 1) - startOffset <= targetBytes) endIndex++;
+      }
+      long pageId = startIndex == 0 ? parent.getChildId(index) : ++lastPageId;
+      pagesById.putValue(pageId, child.selectEntries(startIndex, endIndex));
+      if (startIndex > 0)
+        siblings.add(TreePage.EncodedEntry.forChild(createSeparator(child, startIndex), pageId));
+    }
+    return parent.replaceEntries(index + 1, index + 1, siblings);
   }
 
   /** Returns the shortest known bound between the entry {@code index} and those before it. */

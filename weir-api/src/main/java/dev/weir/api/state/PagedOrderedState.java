@@ -5,7 +5,9 @@ import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.internal.IterationGuard;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +66,31 @@ final class PagedOrderedState<K, V> implements OrderedState<K, V> {
   @Override
   public void putValue(K key, V value) {
     guard.checkChangeAllowed();
+    tree.putEntries(List.of(encodeEntry(key, value)));
+  }
+
+  @Override
+  public void putEntries(List<Entry<K, V>> entries) {
+    guard.checkChangeAllowed();
+    List<TreePage.EncodedEntry> sorted = new ArrayList<>(entries.size());
+    for (Entry<K, V> entry : entries) sorted.add(encodeEntry(entry.key(), entry.value()));
+    sorted.sort((first, second) -> Arrays.compareUnsigned(first.key, second.key));
+    List<TreePage.EncodedEntry> distinct = new ArrayList<>(sorted.size());
+    for (TreePage.EncodedEntry entry : sorted) {
+      if (!distinct.isEmpty() && Arrays.equals(distinct.getLast().key, entry.key))
+        distinct.removeLast();
+      distinct.add(entry);
+    }
+    if (!distinct.isEmpty()) tree.putEntries(distinct);
+  }
+
+  private TreePage.EncodedEntry encodeEntry(K key, V value) {
     byte[] encodedKey = encodeKey(key);
     buffer.truncateTo(0);
     pageCodec.writeEntryValue(value, buffer);
-    tree.putEntry(encodedKey, buffer);
+    TreePage.EncodedEntry entry = new TreePage.EncodedEntry(encodedKey, buffer.toByteArray());
     dropOversizedBuffer();
+    return entry;
   }
 
   @Override

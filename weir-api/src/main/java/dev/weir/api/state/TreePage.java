@@ -5,6 +5,7 @@ import dev.weir.api.codec.BinaryOutput;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,34 @@ import org.jspecify.annotations.Nullable;
  * valueLength}, the key and the value.
  */
 final class TreePage {
+  /** An entry that is not in a page yet. */
+  static final class EncodedEntry {
+    final byte[] key;
+    private final byte[] value;
+
+    EncodedEntry(byte[] key, byte[] value) {
+      this.key = key;
+      this.value = value;
+    }
+
+    static EncodedEntry forChild(byte[] key, long childId) {
+      ByteArrayOutput value = new ByteArrayOutput(Long.BYTES);
+      value.writeVarLong(childId);
+      return new EncodedEntry(key, value.toByteArray());
+    }
+
+    private int getByteCount() {
+      return addLengthBytes(key.length) + addLengthBytes(value.length);
+    }
+
+    private void writeEntry(ByteArrayOutput output) {
+      output.writeVarLong(key.length);
+      output.writeVarLong(value.length);
+      output.writeBytes(key, 0, key.length);
+      output.writeBytes(value, 0, value.length);
+    }
+  }
+
   static final TreePage EMPTY_LEAF = createEmptyPage(0);
 
   /** The distance to the leaves, which have 0. */
@@ -164,21 +193,50 @@ final class TreePage {
     return ~lowIndex;
   }
 
-  /** Returns a page with one entry instead of those from {@code fromIndex} to {@code toIndex}. */
-  TreePage replaceEntries(int fromIndex, int toIndex, byte[] key, ByteArrayOutput value) {
+  /**
+   * Returns a page with {@code entries} instead of those from {@code fromIndex} to {@code toIndex}.
+   */
+  TreePage replaceEntries(int fromIndex, int toIndex, List<EncodedEntry> entries) {
     int headBytes = getEntryOffset(fromIndex);
     int tailOffset = getEntryOffset(toIndex);
     int tailBytes = bytes.length - tailOffset;
-    int entryBytes = addLengthBytes(key.length) + addLengthBytes(value.getLength());
-    ByteArrayOutput output = new ByteArrayOutput(headBytes + entryBytes + tailBytes);
+    ByteArrayOutput output = new ByteArrayOutput(headBytes + countBytes(entries) + tailBytes);
     output.writeBytes(bytes, 0, headBytes);
-    output.writeVarLong(key.length);
-    output.writeVarLong(value.getLength());
-    output.writeBytes(key, 0, key.length);
-    output.writeBytes(value.getArray(), 0, value.getLength());
+    for (EncodedEntry entry : entries) entry.writeEntry(output);
     output.writeBytes(bytes, tailOffset, tailBytes);
     return new TreePage(
-        height, lastPageId, entryCount - (toIndex - fromIndex) + 1, output.getArray());
+        height, lastPageId, entryCount - (toIndex - fromIndex) + entries.size(), output.getArray());
+  }
+
+  /** Returns a leaf that also has {@code entries}, whose keys ascend. They replace equal keys. */
+  TreePage mergeEntries(List<EncodedEntry> entries) {
+    ByteArrayOutput output = new ByteArrayOutput(bytes.length + countBytes(entries));
+    int replacedCount = 0;
+    int copiedIndex = 0;
+    for (EncodedEntry entry : entries) {
+      int result = searchKey(copiedIndex, entry.key);
+      int index = result >= 0 ? result : ~result;
+      int offset = getEntryOffset(copiedIndex);
+      output.writeBytes(bytes, offset, getEntryOffset(index) - offset);
+      entry.writeEntry(output);
+      copiedIndex = result >= 0 ? index + 1 : index;
+      if (result >= 0) replacedCount++;
+    }
+    int tailOffset = getEntryOffset(copiedIndex);
+    output.writeBytes(bytes, tailOffset, bytes.length - tailOffset);
+    byte[] merged = replacedCount == 0 ? output.getArray() : output.toByteArray();
+    return new TreePage(height, lastPageId, entryCount + entries.size() - replacedCount, merged);
+  }
+
+  private static int countBytes(List<EncodedEntry> entries) {
+    int byteCount = 0;
+    for (EncodedEntry entry : entries) byteCount = Math.addExact(byteCount, entry.getByteCount());
+    return byteCount;
+  }
+
+  TreePage selectEntries(int fromIndex, int toIndex) {
+    byte[] selected = Arrays.copyOfRange(bytes, getEntryOffset(fromIndex), getEntryOffset(toIndex));
+    return new TreePage(height, lastPageId, toIndex - fromIndex, selected);
   }
 
   /** Returns {@code length} plus the size of its varint. */
@@ -188,9 +246,7 @@ final class TreePage {
 
   /** Like {@link #replaceEntries}, for an inner page. */
   TreePage replaceChildren(int fromIndex, int toIndex, byte[] key, long childId) {
-    ByteArrayOutput value = new ByteArrayOutput(Long.BYTES);
-    value.writeVarLong(childId);
-    return replaceEntries(fromIndex, toIndex, key, value);
+    return replaceEntries(fromIndex, toIndex, List.of(EncodedEntry.forChild(key, childId)));
   }
 
   TreePage removeEntries(int fromIndex, int toIndex) {

@@ -76,6 +76,34 @@ class OrderedStateTest {
     assertThat(registry.getValueCount()).isZero();
   }
 
+  /** The batches are unsorted, repeat keys, and split pages on several levels at once. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void putsEntriesLikeSingleValues(long seed) {
+    Random random = new Random(seed);
+    String keyPrefix = "k".repeat(List.of(0, 90, 1500).get((int) seed % 3));
+    int maxValueLength = List.of(1, 200, 2500).get((int) seed / 3 % 3);
+    OrderedState<String, String> state =
+        registry.createOrderedState("map", String.class, String.class);
+    NavigableMap<String, String> expected = new TreeMap<>();
+    for (int step = 0; step < 20; step++) {
+      int firstKey = 10_000 + random.nextInt(1000);
+      int keyCount = 1 + random.nextInt(1000);
+      List<Entry<String, String>> entries = new ArrayList<>();
+      for (int count = random.nextInt(1 + random.nextInt(300)); count > 0; count--) {
+        String key = keyPrefix + (firstKey + random.nextInt(keyCount));
+        entries.add(new Entry<>(key, "v".repeat(random.nextInt(maxValueLength)) + count));
+        expected.put(key, entries.getLast().value());
+      }
+      state.putEntries(entries);
+      for (Entry<String, String> entry : entries)
+        assertThat(state.getValue(entry.key())).isEqualTo(expected.get(entry.key()));
+    }
+    checkScans(state, expected, null, null, Integer.MAX_VALUE);
+    state.removeRange(null, null);
+    assertThat(registry.getValueCount()).isZero();
+  }
+
   private static void checkScans(
       OrderedState<String, String> state,
       NavigableMap<String, String> expected,

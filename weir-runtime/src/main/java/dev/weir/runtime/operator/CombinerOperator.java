@@ -85,6 +85,9 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       if (accumulated == null) {
         slots[slot] = record;
         countNewGroup();
+      } else if (combiner.isFull(accumulated)) {
+        slots[slot] = record;
+        consumer.processRecord(accumulated);
       } else {
         T merged = combiner.mergeRecords(accumulated, record);
         if (merged != accumulated) slots[slot] = Objects.requireNonNull(merged);

@@ -1,8 +1,10 @@
 package dev.weir.api.internal.operator;
 
 import dev.weir.api.KeyedContext;
-import dev.weir.api.TwoInputFunction;
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
+import java.util.List;
 
 /**
  * Joins a left record with the last right record, or <em>version</em>, at or before its time. A
@@ -11,7 +13,7 @@ import dev.weir.api.state.StateRegistry;
  * <p>Invariant: a timer removes only versions that no later left record can select.
  */
 public final class AsOfJoinOperator<K, A, B, R>
-    implements TwoInputFunction<K, TaggedValue<A>, TaggedValue<B>, R> {
+    implements KeyedFunction<K, Pane<K, RecordBatch>, R> {
   /** The {@code maxAgeMillis} with which a version is valid until the next one. */
   public static final long NO_MAX_AGE = Long.MAX_VALUE;
 
@@ -24,26 +26,24 @@ public final class AsOfJoinOperator<K, A, B, R>
     this.join = join;
     this.maxAgeMillis = maxAgeMillis;
     String parameters = "as-of[max-age=" + maxAgeMillis + "ms]";
-    waitingRecords = new RecordBuffer<>(registry, "left", parameters, join.left().codec());
-    versions = new RecordBuffer<>(registry, "right", parameters, join.right().codec());
+    waitingRecords = new RecordBuffer<>(registry, "left", parameters, join.leftCodec());
+    versions = new RecordBuffer<>(registry, "right", parameters, join.rightCodec());
   }
 
   @Override
-  public void processFirst(TaggedValue<A> record, KeyedContext<K, R> context) {
-    long time = join.left().timeSelector().applyAsLong(record.value());
-    if (join.left().divertIfLate(record.value(), time, context)) return;
-    waitingRecords.addOrdered(time, record, context);
-    context.registerTimer(time + 1);
-  }
-
-  @Override
-  public void processSecond(TaggedValue<B> record, KeyedContext<K, R> context) {
-    long time = join.right().timeSelector().applyAsLong(record.value());
-    if (join.right().divertIfLate(record.value(), time, context)) return;
-    versions.addOrdered(time, record, context);
-    context.registerTimer(EventTimes.computeCleanupTime(time, 0));
-    if (maxAgeMillis != NO_MAX_AGE)
-      context.registerTimer(EventTimes.computeCleanupTime(time, maxAgeMillis));
+  public void processRecord(Pane<K, RecordBatch> pane, KeyedContext<K, R> context) {
+    if (BatchAssigner.isRight(pane)) {
+      List<StoredRecord.Encoded<B>> records = versions.listRecords(pane);
+      versions.addRecords(records);
+      RecordBuffer.registerTimers(records, time -> EventTimes.computeCleanupTime(time, 0), context);
+      if (maxAgeMillis != NO_MAX_AGE)
+        RecordBuffer.registerTimers(
+            records, time -> EventTimes.computeCleanupTime(time, maxAgeMillis), context);
+    } else {
+      List<StoredRecord.Encoded<A>> records = waitingRecords.listRecords(pane);
+      waitingRecords.addRecords(records);
+      RecordBuffer.registerTimers(records, time -> time + 1, context);
+    }
   }
 
   @Override
@@ -52,10 +52,11 @@ public final class AsOfJoinOperator<K, A, B, R>
     if (maxAgeMillis != NO_MAX_AGE) versions.removeThrough(time - maxAgeMillis - 1);
     B version = versions.retainLastThrough(time);
     if (version != null || join.isLeftOuter()) {
-      waitingRecords.forEachEntry(
+      waitingRecords.forEachRecord(
           time,
           time,
-          (_, record) -> context.emitRecord(join.joiner().createResult(record.value(), version)));
+          (_, record) ->
+              context.emitRecord(join.joiner().createResult(record.decodeRecord(), version)));
     }
     waitingRecords.removeThrough(time);
     if (maxAgeMillis != NO_MAX_AGE) versions.removeThrough(time - maxAgeMillis);

@@ -2,36 +2,38 @@ package dev.weir.api.internal.operator;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
+import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
+import java.util.List;
 
 /**
  * Emits a key's first record in event time, and drops those less than {@code retentionMillis} after
  * it. Which record is first is known only at its timer, so candidates wait in a buffer.
  */
-public final class DeduplicationOperator<K, T> implements KeyedFunction<K, TaggedValue<T>, T> {
-  private final TimedInput<T> input;
+public final class DeduplicationOperator<K, T>
+    implements KeyedFunction<K, Pane<K, RecordBatch>, T> {
   private final long retentionMillis;
   private final RecordBuffer<T> candidates;
 
   /** The highest time that the last emitted record suppresses. */
   private final ValueState<Long> suppressedTimeState;
 
-  public DeduplicationOperator(StateRegistry registry, TimedInput<T> input, long retentionMillis) {
-    this.input = input;
+  public DeduplicationOperator(StateRegistry registry, Codec<T> codec, long retentionMillis) {
     this.retentionMillis = retentionMillis;
-    candidates = new RecordBuffer<>(registry, "records", "deduplicate", input.codec());
+    candidates = new RecordBuffer<>(registry, "records", "deduplicate", codec);
     suppressedTimeState = registry.declareValueState("suppressed-time", Codecs.LONG);
   }
 
   @Override
-  public void processRecord(TaggedValue<T> record, KeyedContext<K, T> context) {
-    long time = input.timeSelector().applyAsLong(record.value());
-    if (input.divertIfLate(record.value(), time, context)) return;
-    if (time <= suppressedTimeState.getValueOrDefault(Long.MIN_VALUE)) return;
-    candidates.addOrdered(time, record, context);
-    context.registerTimer(time + 1);
+  public void processRecord(Pane<K, RecordBatch> pane, KeyedContext<K, T> context) {
+    List<StoredRecord.Encoded<T>> records = candidates.listRecords(pane);
+    long suppressedTime = suppressedTimeState.getValueOrDefault(Long.MIN_VALUE);
+    records.removeIf(record -> record.getTime() <= suppressedTime);
+    candidates.addRecords(records);
+    RecordBuffer.registerTimers(records, time -> time + 1, context);
   }
 
   @Override

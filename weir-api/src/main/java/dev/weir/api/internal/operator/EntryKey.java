@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
  * The sort key of a record in a {@link RecordBuffer}. All components after {@code time} are
  * unsigned, and 0 where they do not apply.
  *
- * @param index numbers the records whose other components are equal, in the order of their arrival
+ * @param index ascends with the arrival of the records whose other components are equal
  */
-record EntryKey(long time, long source, long partition, long offset, long hash, long index) {
+record EntryKey(long time, long source, long partition, long offset, long hash, long index)
+    implements Comparable<EntryKey> {
   /** Writes each unsigned component as its byte count and its big-endian bytes. */
   static final KeyEncoding<EntryKey> ENCODING =
       new KeyEncoding<>() {
@@ -50,6 +51,16 @@ record EntryKey(long time, long source, long partition, long offset, long hash, 
   /** Returns the lowest key after all of {@code time}, or null if there is none. */
   static @Nullable EntryKey createAfter(long time) {
     return time == Long.MAX_VALUE ? null : createFirst(time + 1);
+  }
+
+  @Override
+  public int compareTo(EntryKey other) {
+    if (time != other.time) return Long.compare(time, other.time);
+    if (source != other.source) return Long.compareUnsigned(source, other.source);
+    if (partition != other.partition) return Long.compareUnsigned(partition, other.partition);
+    if (offset != other.offset) return Long.compareUnsigned(offset, other.offset);
+    if (hash != other.hash) return Long.compareUnsigned(hash, other.hash);
+    return Long.compareUnsigned(index, other.index);
   }
 
   EntryKey withIndex(long newIndex) {

@@ -1,9 +1,12 @@
 package dev.weir.api.internal.operator;
 
 import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
 import dev.weir.api.RecordContext;
-import dev.weir.api.TwoInputFunction;
+import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -14,7 +17,8 @@ import java.util.function.Function;
  * <p>Invariant: a record stays in its buffer until every record that it could match is late, and,
  * if the other side is outer, until all of those were checked for a match.
  */
-public final class IntervalJoinOperator<K, A, B, R> implements TwoInputFunction<K, A, B, R> {
+public final class IntervalJoinOperator<K, A, B, R>
+    implements KeyedFunction<K, Pane<K, RecordBatch>, R> {
   private final JoinDefinition<A, B, R> join;
   private final boolean isBounded;
   private final Side<A> left;
@@ -29,16 +33,14 @@ public final class IntervalJoinOperator<K, A, B, R> implements TwoInputFunction<
             .formatted(range.description(), join.isLeftOuter(), join.isRightOuter());
     left =
         new Side<>(
-            new RecordBuffer<>(registry, "left", parameters, join.left().codec()),
-            join.left(),
+            new RecordBuffer<>(registry, "left", parameters, join.leftCodec()),
             range.lowerMillis(),
             range.upperMillis(),
             join.isLeftOuter(),
             join.isRightOuter());
     right =
         new Side<>(
-            new RecordBuffer<>(registry, "right", parameters, join.right().codec()),
-            join.right(),
+            new RecordBuffer<>(registry, "right", parameters, join.rightCodec()),
             -range.upperMillis(),
             -range.lowerMillis(),
             join.isRightOuter(),
@@ -48,7 +50,6 @@ public final class IntervalJoinOperator<K, A, B, R> implements TwoInputFunction<
   /** A record matches those of the other side from {@code lowerMillis} to {@code upperMillis}. */
   private record Side<T>(
       RecordBuffer<T> buffer,
-      TimedInput<T> input,
       long lowerMillis,
       long upperMillis,
       boolean isOuter,
@@ -64,31 +65,66 @@ public final class IntervalJoinOperator<K, A, B, R> implements TwoInputFunction<
   }
 
   @Override
-  public void processFirst(A record, KeyedContext<K, R> context) {
-    joinRecord(record, left, right, match -> join.joiner().createResult(record, match), context);
+  public void processRecord(Pane<K, RecordBatch> pane, KeyedContext<K, R> context) {
+    if (BatchAssigner.isRight(pane)) {
+      joinBatch(
+          pane, right, left, (record, match) -> join.joiner().createResult(match, record), context);
+    } else {
+      joinBatch(pane, left, right, join.joiner()::createResult, context);
+    }
   }
 
-  @Override
-  public void processSecond(B record, KeyedContext<K, R> context) {
-    joinRecord(record, right, left, match -> join.joiner().createResult(match, record), context);
-  }
-
-  private <T, U> void joinRecord(
-      T record, Side<T> side, Side<U> other, Function<U, R> joiner, KeyedContext<K, R> context) {
-    long time = side.input.timeSelector().applyAsLong(record);
-    if (isBounded && side.input.divertIfLate(record, time, context)) return;
-    long watermark = context.getRecordWatermark();
-    OperatorRuntime<R> runtime = OperatorRuntime.fromContext(context);
-    other.buffer.forEachEntry(
-        time + side.lowerMillis,
-        time + side.upperMillis,
-        (matchTime, match) ->
-            runtime.emitDerivedRecord(
-                joiner.apply(match.value()), Math.max(watermark, matchTime - match.tag())));
-    side.buffer.addUnordered(time, new TaggedValue<>(time - watermark, record));
+  private <T, U> void joinBatch(
+      Pane<K, RecordBatch> pane,
+      Side<T> side,
+      Side<U> other,
+      BiFunction<T, U, R> joiner,
+      KeyedContext<K, R> context) {
+    List<StoredRecord.Encoded<T>> records = side.buffer.listRecords(pane);
+    long rangeMillis = side.upperMillis - side.lowerMillis;
+    int startIndex = 0;
+    for (int index = 1; index <= records.size(); index++) {
+      if (index < records.size()
+          && records.get(index).getTime() <= records.get(index - 1).getTime() + rangeMillis)
+        continue;
+      emitPairs(
+          records.subList(startIndex, index),
+          side,
+          other,
+          joiner,
+          OperatorRuntime.fromContext(context));
+      startIndex = index;
+    }
+    side.buffer.addRecords(records);
     if (!isBounded) return;
-    if (side.isOuter) context.registerTimer(time + side.getMatchDelayMillis() + 1);
-    context.registerTimer(EventTimes.computeCleanupTime(time, side.getRetentionMillis()));
+    if (side.isOuter)
+      RecordBuffer.registerTimers(records, time -> time + side.getMatchDelayMillis() + 1, context);
+    RecordBuffer.registerTimers(
+        records, time -> EventTimes.computeCleanupTime(time, side.getRetentionMillis()), context);
+  }
+
+  /** The ranges of {@code records} overlap, so each record that the one scan visits has a match. */
+  private <T, U> void emitPairs(
+      List<StoredRecord.Encoded<T>> records,
+      Side<T> side,
+      Side<U> other,
+      BiFunction<T, U, R> joiner,
+      OperatorRuntime<R> runtime) {
+    int[] firstIndex = {0};
+    other.buffer.forEachRecord(
+        records.getFirst().getTime() + side.lowerMillis,
+        records.getLast().getTime() + side.upperMillis,
+        (matchTime, match) -> {
+          while (records.get(firstIndex[0]).getTime() + side.upperMillis < matchTime)
+            firstIndex[0]++;
+          for (int index = firstIndex[0]; index < records.size(); index++) {
+            StoredRecord.Encoded<T> record = records.get(index);
+            if (record.getTime() + side.lowerMillis > matchTime) break;
+            runtime.emitDerivedRecord(
+                joiner.apply(record.decodeRecord(), match.decodeRecord()),
+                Math.max(record.getTime() - record.lead(), matchTime - match.lead()));
+          }
+        });
   }
 
   @Override
@@ -105,8 +141,8 @@ public final class IntervalJoinOperator<K, A, B, R> implements TwoInputFunction<
   private <T> void emitUnmatched(
       long lastTime, Side<T> side, Side<?> other, Function<T, R> joiner, RecordContext<R> context) {
     long time = lastTime - side.getMatchDelayMillis();
-    if (side.isOuter && !other.buffer.hasEntry(time + side.lowerMillis, time + side.upperMillis))
-      side.buffer.forEachEntry(
-          time, time, (_, entry) -> context.emitRecord(joiner.apply(entry.value())));
+    if (side.isOuter && !other.buffer.hasRecord(time + side.lowerMillis, time + side.upperMillis))
+      side.buffer.forEachRecord(
+          time, time, (_, entry) -> context.emitRecord(joiner.apply(entry.decodeRecord())));
   }
 }

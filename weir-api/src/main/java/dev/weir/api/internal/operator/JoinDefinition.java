@@ -1,11 +1,12 @@
 package dev.weir.api.internal.operator;
 
+import dev.weir.api.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /** What all joins share. {@code joiner} gets null only opposite an outer side. */
 public record JoinDefinition<A, B, R>(
-    TimedInput<A> left,
-    TimedInput<B> right,
+    Codec<A> leftCodec,
+    Codec<B> rightCodec,
     boolean isLeftOuter,
     boolean isRightOuter,
     Joiner<A, B, R> joiner) {

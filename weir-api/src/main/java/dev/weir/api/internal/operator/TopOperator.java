@@ -3,24 +3,23 @@ package dev.weir.api.internal.operator;
 import dev.weir.api.GroupedStream;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@code maxCount} records of each key that have the highest scores. */
-public final class TopOperator<K, T, R> extends UpsertOperator<K, TaggedValue<T>, R> {
+/** Keeps the first {@code maxCount} records of each key. A record's time stands for its score. */
+public final class TopOperator<K, T, R> extends UpsertOperator<K, Pane<K, RecordBatch>, R> {
   /** Rejects most records without a read of the buffer. */
-  private record Summary(int count, long lowestScore) {}
+  private record Summary(int count, long lastTime) {}
 
-  private static final Summary EMPTY_SUMMARY = new Summary(0, Long.MAX_VALUE);
+  private static final Summary EMPTY_SUMMARY = new Summary(0, Long.MIN_VALUE);
 
   private final int maxCount;
-  private final ToLongFunction<? super T> scoreSelector;
   private final GroupedStream.RankFunction<? super K, ? super T, ? extends R> function;
   private final ValueState<Summary> summaryState;
-
-  /** Sorted by the complement of the score, which reverses the order without an overflow. */
   private final RecordBuffer<T> buffer;
 
   public TopOperator(
@@ -28,27 +27,31 @@ public final class TopOperator<K, T, R> extends UpsertOperator<K, TaggedValue<T>
       @Nullable ToLongFunction<? super K> endSelector,
       Codec<T> codec,
       int maxCount,
-      ToLongFunction<? super T> scoreSelector,
       GroupedStream.RankFunction<? super K, ? super T, ? extends R> function) {
     super(endSelector);
     this.maxCount = maxCount;
-    this.scoreSelector = scoreSelector;
     this.function = function;
     summaryState = registry.declareValueState("summary", Summary.class);
     buffer = new RecordBuffer<>(registry, "records", "top[count=" + maxCount + "]", codec);
   }
 
   @Override
-  public void processRecord(TaggedValue<T> record, KeyedContext<K, R> context) {
-    long score = scoreSelector.applyAsLong(record.value());
+  public void processRecord(Pane<K, RecordBatch> pane, KeyedContext<K, R> context) {
     Summary summary = summaryState.getValueOrDefault(EMPTY_SUMMARY);
-    boolean isFull = summary.count == maxCount;
-    if (isFull && score < summary.lowestScore) return;
-    buffer.addOrdered(~score, record, context);
+    List<StoredRecord.Encoded<T>> records = buffer.listRecords(pane);
+    int count = Math.min(records.size(), maxCount);
+    // A record after all stored ones has those before it, and the earlier ones of its batch.
+    while (count > maxCount - summary.count && records.get(count - 1).getTime() > summary.lastTime)
+      count--;
+    if (count == 0) return;
+    buffer.addRecords(records.subList(0, count));
+    int excessCount = count - (maxCount - summary.count);
     summaryState.setValue(
-        isFull
-            ? new Summary(maxCount, ~buffer.removeLastEntry())
-            : new Summary(summary.count + 1, Math.min(summary.lowestScore, score)));
+        excessCount > 0
+            ? new Summary(maxCount, buffer.removeLastRecords(excessCount))
+            : new Summary(
+                summary.count + count,
+                Math.max(summary.lastTime, records.get(count - 1).getTime())));
     recordChange(summary.count == 0, context);
   }
 
@@ -56,10 +59,11 @@ public final class TopOperator<K, T, R> extends UpsertOperator<K, TaggedValue<T>
   void emitRows(KeyedContext<K, R> context) {
     K key = context.getKey();
     int[] rank = {0};
-    buffer.forEachEntry(
+    buffer.forEachRecord(
         Long.MIN_VALUE,
         Long.MAX_VALUE,
-        (_, record) -> context.emitRecord(function.createResult(key, ++rank[0], record.value())));
+        (_, record) ->
+            context.emitRecord(function.createResult(key, ++rank[0], record.decodeRecord())));
   }
 
   @Override

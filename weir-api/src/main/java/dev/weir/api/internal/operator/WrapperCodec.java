@@ -36,9 +36,11 @@ public record WrapperCodec<T, W>(
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public Codec<W> adaptToSchema(String savedSchema) {
     if (!savedSchema.startsWith(schemaPrefix)) return this;
     Codec<T> adapted = valueCodec.adaptToSchema(savedSchema.substring(schemaPrefix.length()));
+    if (adapted == valueCodec) return this;
     return new WrapperCodec<>(schemaPrefix, adapted, writer, reader);
   }
 
