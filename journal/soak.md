@@ -34,7 +34,7 @@ A run of 7 days with each kind of fault and change had exact output. The machine
 
 The three days have the same position in the cycle of faults. Checkpoint time fell with the machine's load.
 
-- **A coordinator keeps part of each term that it has lost.** Each such term adds 200 `CheckpointStatus` and 200 `LagStatus` objects, and the heap grows by about 0.1 MB. A heap dump shows the cause: the callback that `JobHistory` adds at a takeover to `ProcessHistory.plannedShutdown`, which only a planned shutdown completes. It is not fixed.
+- **A coordinator keeps part of each term that it has lost.** Each such term adds 200 `CheckpointStatus` and 200 `LagStatus` objects, and the heap grows by about 0.1 MB. The callback that `JobHistory` adds to `ProcessHistory.plannedShutdown` was first blamed, but it is only a link in the chain. The shortest path from a root, in a heap dump after three lost terms, is the timer of the next collection of jars. It releases the term after 6 hours, which the soak did not last, so this is no leak.
 - **State is periodic, not flat.** It rose to 58 MB at day 66, and fell to 31 MB by day 72. So a store needs twice the size of day 35, and a comparison of two periods can mistake the cycle for growth.
 - **The worker's cache of table indexes was still filling.** From day 40 to about day 76, its `Table` objects rose from 185 to 509, and its byte arrays from 15 to 23 MB. `TableCache` held 500 of them with 13 MB of indexes, and `HeapBudget.TABLE_CACHE` bounds it. The heap also falls by 15 MB every 20 days, for a cause that was not found.
 

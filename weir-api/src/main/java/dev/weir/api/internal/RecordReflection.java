@@ -1,6 +1,7 @@
 package dev.weir.api.internal;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.FieldName;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -79,8 +80,15 @@ public final class RecordReflection {
         .anyMatch(annotationType -> annotationType.getSimpleName().equals("Nullable"));
   }
 
-  /** Returns the name in snake case: {@code pageURLHash} becomes {@code page_url_hash}. */
+  /**
+   * Returns the {@link FieldName}, or else the name in snake case: {@code pageURLHash} becomes
+   * {@code page_url_hash}.
+   */
   public static String formatFieldName(RecordComponent component) {
+    FieldName declared = component.getAnnotation(FieldName.class);
+    if (declared != null && declared.value().isBlank())
+      throw new ConfigurationException(describeComponent(component) + " has a blank @FieldName");
+    if (declared != null) return declared.value();
     return component
         .getName()
         .replaceAll("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll})", "_")

@@ -85,6 +85,14 @@ final class FieldDecoders {
     return values.getDouble(index);
   }
 
+  static float decodeFloat(FieldValues values, int index, String name)
+      throws InvalidRecordException {
+    double value = values.getDouble(index);
+    if (Double.isFinite(value) && !Float.isFinite((float) value))
+      throw new InvalidRecordException("%s=%s exceeds the range of float".formatted(name, value));
+    return (float) value;
+  }
+
   static boolean decodeBoolean(FieldValues values, int index) throws InvalidRecordException {
     return values.getBoolean(index);
   }

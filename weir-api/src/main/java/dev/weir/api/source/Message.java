@@ -41,6 +41,14 @@ public interface Message<V> {
   /** Returns the headers in the order in which they were written. */
   List<Header> getHeaders() throws InvalidRecordException;
 
+  /**
+   * Returns the Kafka timestamp in epoch milliseconds: the producer's, or the broker's in a topic
+   * with {@code LogAppendTime}. Throws if there is none, as in a file.
+   */
+  default long getTimestamp() throws InvalidRecordException {
+    throw new InvalidRecordException("the record has no timestamp");
+  }
+
   /** Returns the key as UTF-8 text, and throws if there is none. */
   default String getKeyText() throws InvalidRecordException {
     byte[] key = getKey();

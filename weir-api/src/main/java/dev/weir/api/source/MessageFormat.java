@@ -116,5 +116,10 @@ public record MessageFormat<V, T>(InputFormat<V> valueFormat, Message.Mapper<V, 
     public List<Header> getHeaders() throws InvalidRecordException {
       return message.getHeaders();
     }
+
+    @Override
+    public long getTimestamp() throws InvalidRecordException {
+      return message.getTimestamp();
+    }
   }
 }

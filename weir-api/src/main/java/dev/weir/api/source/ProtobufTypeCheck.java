@@ -63,6 +63,7 @@ final class ProtobufTypeCheck {
     if (type == long.class || type == int.class)
       return EnumSet.range(ProtobufSchema.Type.INT32, ProtobufSchema.Type.SFIXED64);
     if (type == double.class) return Set.of(ProtobufSchema.Type.FLOAT, ProtobufSchema.Type.DOUBLE);
+    if (type == float.class) return Set.of(ProtobufSchema.Type.FLOAT);
     if (type == boolean.class) return Set.of(ProtobufSchema.Type.BOOL);
     return Set.of(type.isRecord() ? ProtobufSchema.Type.MESSAGE : ProtobufSchema.Type.STRING);
   }

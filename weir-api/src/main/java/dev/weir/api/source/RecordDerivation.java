@@ -56,6 +56,7 @@ final class RecordDerivation {
       Map.of(
           long.class, "decodeLong",
           int.class, "decodeInt",
+          float.class, "decodeFloat",
           double.class, "decodeDouble",
           boolean.class, "decodeBoolean",
           String.class, "decodeString",
@@ -291,8 +292,8 @@ final class RecordDerivation {
       }
     }
     throw new ConfigurationException(
-        ("Cannot derive an input field: %s has the type %s; expected long, int, double, boolean,"
-                + " their boxes, String, BigDecimal, Instant, LocalDate, UUID, an enum, a record that"
+        ("Cannot derive an input field: %s has the type %s; expected long, int, float, double,"
+                + " boolean, their boxes, String, BigDecimal, Instant, LocalDate, UUID, an enum, a record that"
                 + " does not contain itself, or a List or Map of these. A map's key must be an integer"
                 + " or be written as a string. Change the type, or implement InputFormat.")
             .formatted(location, type.getType().getTypeName()));

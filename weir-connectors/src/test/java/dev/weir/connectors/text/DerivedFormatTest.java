@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.FieldName;
 import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.TableFormats;
+import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.ProtobufSchema;
@@ -78,6 +80,22 @@ class DerivedFormatTest {
   record Discount(@Nullable Long discountCents) {}
 
   record Basket(List<Discount> lineItems) {}
+
+  record Measurement(@FieldName("@temp-°C") float celsius, @FieldName("orderId") Float other) {}
+
+  @Test
+  void readsFloatsAndUsesDeclaredFieldNames() throws InvalidRecordException {
+    var decoder = new JsonRecordDecoder<>(InputFormat.forRecord(Measurement.class));
+    byte[] valid = "{\"@temp-°C\":21.1,\"celsius\":0,\"order_id\":-3}".getBytes(UTF_8);
+    byte[] tooLarge = "{\"@temp-°C\":1e39,\"orderId\":0}".getBytes(UTF_8);
+
+    assertThat(decoder.decodeRecord(valid, 0, valid.length)).isEqualTo(new Measurement(21.1f, -3f));
+    assertThatThrownBy(() -> decoder.decodeRecord(tooLarge, 0, tooLarge.length))
+        .hasMessage("@temp-°C=1.0E39 exceeds the range of float");
+    assertThat(RowFormat.forRecord(Measurement.class).columns())
+        .extracting(column -> column.name())
+        .containsExactly("@temp-°C", "orderId");
+  }
 
   @Test
   void matchesNestedNamesInAnySpelling() throws InvalidRecordException {

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,7 @@ final class BatchChunk implements RecordChunk {
           throw InputFailures.createCompacted(position, nextOffset);
         if (group.readsMessages()) {
           int keyIndex = Varints.getNextIndex(offsetDelta);
+          group.setTimestamp(groupCount, readTimestamp(Varints.getNextIndex(length) + 1));
           group.setRecord(groupCount++, offset, keyIndex, recordEnd - keyIndex);
         } else {
           group.setRecord(groupCount++, offset, valueIndex, valueLength);
@@ -179,6 +181,11 @@ final class BatchChunk implements RecordChunk {
     }
     recordIndex = index;
     return groupCount;
+  }
+
+  private long readTimestamp(int deltaIndex) {
+    long delta = ByteUtils.readVarlong(ByteBuffer.wrap(records).position(deltaIndex));
+    return BatchHeader.computeTimestamp(batches, batchIndex, delta);
   }
 
   /**

@@ -18,9 +18,12 @@ final class BatchHeader {
   private static final int FORMAT_INDEX = 16;
   private static final int CRC_INDEX = 17;
   private static final int LAST_OFFSET_DELTA_INDEX = 23;
+  private static final int BASE_TIMESTAMP_INDEX = 27;
+  private static final int MAX_TIMESTAMP_INDEX = 35;
   private static final int PRODUCER_ID_INDEX = 43;
   private static final int RECORD_COUNT_INDEX = 57;
   private static final int COMPRESSION_MASK = 0x07;
+  private static final int LOG_APPEND_TIME_FLAG = 0x08;
   private static final int TRANSACTIONAL_FLAG = 0x10;
   private static final int CONTROL_FLAG = 0x20;
   private static final int DELETE_HORIZON_FLAG = 0x40;
@@ -67,6 +70,13 @@ final class BatchHeader {
 
   static boolean hasDeleteHorizon(ByteBuffer buffer, int index) {
     return (buffer.getShort(index + ATTRIBUTES_INDEX) & DELETE_HORIZON_FLAG) != 0;
+  }
+
+  /** A broker that sets the time writes it only into the header. */
+  static long computeTimestamp(ByteBuffer buffer, int index, long recordDelta) {
+    return (buffer.getShort(index + ATTRIBUTES_INDEX) & LOG_APPEND_TIME_FLAG) != 0
+        ? buffer.getLong(index + MAX_TIMESTAMP_INDEX)
+        : buffer.getLong(index + BASE_TIMESTAMP_INDEX) + recordDelta;
   }
 
   static long getProducerId(ByteBuffer buffer, int index) {

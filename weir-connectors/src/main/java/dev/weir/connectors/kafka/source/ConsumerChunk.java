@@ -13,6 +13,7 @@ final class ConsumerChunk implements RecordChunk {
   private static final int RECORD_OVERHEAD_BYTES = 96;
 
   private final long[] offsets;
+  private final long[] timestamps;
   private final BatchId[] batches;
   private final byte[][] values;
   private final long nextOffset;
@@ -30,12 +31,14 @@ final class ConsumerChunk implements RecordChunk {
     this.nextOffset = nextOffset;
     this.lastBatch = lastBatch;
     offsets = new long[records.size()];
+    timestamps = new long[records.size()];
     batches = new BatchId[records.size()];
     values = new byte[records.size()][];
     long totalBytes = 0;
     for (int index = 0; index < records.size(); index++) {
       ConsumerRecord<byte[], byte[]> record = records.get(index);
       offsets[index] = record.offset();
+      timestamps[index] = record.timestamp();
       batches[index] =
           consumedBatches.findBatch(
               record.partition(),
@@ -55,6 +58,7 @@ final class ConsumerChunk implements RecordChunk {
       long offset = offsets[recordIndex];
       if (offset < position.getEndOffset()) {
         byte[] value = values[recordIndex];
+        group.setTimestamp(0, timestamps[recordIndex]);
         group.setRecord(0, offset, 0, value == null ? RecordGroup.NULL_LENGTH : value.length);
         if (group.emitRecords(value == null ? new byte[0] : value, 1, consumer) == 0) {
           return BLOCKED;

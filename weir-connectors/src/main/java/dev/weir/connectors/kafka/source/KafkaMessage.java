@@ -60,6 +60,7 @@ final class KafkaMessage<V> implements Message<V> {
 
   private final byte[] bytes;
   private final int endIndex;
+  private final long timestamp;
   private final Field key;
   private final Field value;
   private final PartDecoder<V> valueDecoder;
@@ -72,10 +73,12 @@ final class KafkaMessage<V> implements Message<V> {
       byte[] bytes,
       int index,
       int length,
+      long timestamp,
       PartDecoder<V> valueDecoder,
       Function<InputFormat<?>, PartDecoder<?>> keyDecoders)
       throws InvalidRecordException {
     this.bytes = bytes;
+    this.timestamp = timestamp;
     this.valueDecoder = valueDecoder;
     this.keyDecoders = keyDecoders;
     endIndex = index + length;
@@ -130,6 +133,11 @@ final class KafkaMessage<V> implements Message<V> {
   @Override
   public byte @Nullable [] getKey() {
     return copyField(key);
+  }
+
+  @Override
+  public long getTimestamp() throws InvalidRecordException {
+    return timestamp >= 0 ? timestamp : Message.super.getTimestamp();
   }
 
   /** The prefix of a small schema id is valid UTF-8, but is no part of the key. */

@@ -113,12 +113,13 @@ final class RecordDecoding<T> {
         createPartDecoder(messageFormat.valueFormat(), valueFormatName, valueType);
     Map<InputFormat<?>, PartDecoder<?>> keyDecoders = new HashMap<>();
     return RecordGroup.forMessages(
-        (bytes, offset, length) -> {
+        (bytes, offset, length, timestamp, _) -> {
           if (keyDecoders.size() > MAX_KEY_DECODER_COUNT) keyDecoders.clear();
           return new KafkaMessage<>(
                   bytes,
                   offset,
                   length,
+                  timestamp,
                   valueDecoder,
                   keyFormat -> keyDecoders.computeIfAbsent(keyFormat, this::createKeyDecoder))
               .applyMapper(messageFormat.mapper());

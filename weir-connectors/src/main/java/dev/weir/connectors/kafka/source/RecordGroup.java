@@ -21,10 +21,10 @@ final class RecordGroup<T> {
   /** The value length of a record whose value is null. */
   static final int NULL_LENGTH = -1;
 
-  /** Decodes a value, and may overwrite {@code previous}. */
+  /** Decodes a value, and may overwrite {@code previous}. Only a message has a timestamp. */
   @FunctionalInterface
-  private interface Decoder<T> {
-    T decodeRecord(byte[] bytes, int offset, int length, @Nullable T previous)
+  interface Decoder<T> {
+    T decodeRecord(byte[] bytes, int offset, int length, long timestamp, @Nullable T previous)
         throws InvalidRecordException;
   }
 
@@ -38,6 +38,7 @@ final class RecordGroup<T> {
   private final Content content;
   private final Decoder<T> decoder;
   private final long[] offsets = new long[MAX_RECORD_COUNT];
+  private final long[] timestamps = new long[MAX_RECORD_COUNT];
   private final int[] valueIndexes = new int[MAX_RECORD_COUNT];
   private final int[] valueLengths = new int[MAX_RECORD_COUNT];
   private final @Nullable Object[] records = new Object[MAX_RECORD_COUNT];
@@ -56,22 +57,19 @@ final class RecordGroup<T> {
   }
 
   static <T> RecordGroup<T> forDecoder(RecordDecoder<T> decoder) {
-    return createGroup(Content.VALUE, decoder);
-  }
-
-  static <T> RecordGroup<T> forMessages(RecordDecoder<T> decoder) {
-    return createGroup(Content.MESSAGE, decoder);
-  }
-
-  private static <T> RecordGroup<T> createGroup(Content content, RecordDecoder<T> decoder) {
     return new RecordGroup<>(
-        content, (bytes, offset, length, _) -> decoder.decodeRecord(bytes, offset, length));
+        Content.VALUE,
+        (bytes, offset, length, _, _) -> decoder.decodeRecord(bytes, offset, length));
+  }
+
+  static <T> RecordGroup<T> forMessages(Decoder<T> decoder) {
+    return new RecordGroup<>(Content.MESSAGE, decoder);
   }
 
   static <T> RecordGroup<T> forBinary(InputFormat<T> format) {
     return new RecordGroup<>(
         Content.VALUE,
-        (bytes, offset, length, previous) ->
+        (bytes, offset, length, _, previous) ->
             previous == null
                 ? format.decodeBinary(bytes, offset, length)
                 : format.decodeBinary(bytes, offset, length, previous));
@@ -93,6 +91,10 @@ final class RecordGroup<T> {
     offsets[index] = offset;
     valueIndexes[index] = valueIndex;
     valueLengths[index] = valueLength;
+  }
+
+  void setTimestamp(int index, long timestamp) {
+    timestamps[index] = timestamp;
   }
 
   /** Returns the offset of the record whose decoder's exception was thrown last. */
@@ -136,7 +138,9 @@ final class RecordGroup<T> {
       try {
         if (valueLengths[index] == NULL_LENGTH)
           throw new InvalidRecordException("the record value is null");
-        T record = decoder.decodeRecord(bytes, valueIndexes[index], valueLengths[index], previous);
+        T record =
+            decoder.decodeRecord(
+                bytes, valueIndexes[index], valueLengths[index], timestamps[index], previous);
         checkRecord(record);
         if (record != previous) records[index] = record;
       } catch (InvalidRecordException exception) {

@@ -75,5 +75,10 @@ final class RereadFormat {
     public List<Header> getHeaders() throws InvalidRecordException {
       return message.getHeaders();
     }
+
+    @Override
+    public long getTimestamp() throws InvalidRecordException {
+      return message.getTimestamp();
+    }
   }
 }

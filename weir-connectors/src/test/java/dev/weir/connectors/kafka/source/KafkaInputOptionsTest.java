@@ -58,6 +58,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,6 +95,26 @@ final class KafkaInputOptionsTest {
   static void stopCluster() {
     admin.close();
     cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct, CreateTime", "consumer, CreateTime", "direct, LogAppendTime"})
+  void readsTimestampsThatKafkaReports(String readerName, String timestampType) throws Exception {
+    topic.createTopic(
+        new NewTopic(topic.name, 1, (short) 1)
+            .configs(Map.of("message.timestamp.type", timestampType, "retention.ms", "-1")));
+    List<String> expected = new ArrayList<>();
+    try (var producer = topic.createProducer(Map.of("compression.type", "lz4", "linger.ms", 200))) {
+      for (var result :
+          Stream.of(1_700_000_000_000L, 5L, 1_700_000_000_001L)
+              .map(time -> producer.send(new ProducerRecord<>(topic.name, 0, time, "k", "v")))
+              .toList()) expected.add(result.get().offset() + "=" + result.get().timestamp());
+    }
+    InputFormat<String> format =
+        CHANGE_FORMAT.mapMessages(message -> Long.toString(message.getTimestamp()));
+    try (ReaderDriver driver = new ReaderDriver(createStream("", format, readerName))) {
+      assertThat(driver.readToOffset(0, 3)).isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest

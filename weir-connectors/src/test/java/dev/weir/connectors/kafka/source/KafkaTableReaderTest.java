@@ -219,6 +219,7 @@ final class KafkaTableReaderTest {
                 bytes,
                 0,
                 bytes.length,
+                0,
                 (_, _, _, _) -> {
                   throw new InvalidRecordException("the value is bad");
                 },
