@@ -18,6 +18,10 @@ public record ChangeCodecs<K, V>(String originName, Codec<K> keyCodec, Codec<V> 
   /** Starts the value schema of at least one state of each function of a change stream. */
   public static final String STATE_SCHEMA_PREFIX = "change-state/";
 
+  /** Takes no bytes, for a value of which only the existence is stored. */
+  public static final Codec<Boolean> PRESENCE_CODEC =
+      Codecs.createCodec("presence", (_, _) -> {}, _ -> true);
+
   public ChangeCodecs {
     Codecs.checkKeyCodec(keyCodec);
   }

@@ -38,10 +38,6 @@ public final class ChangeSourceFunction<K, V>
   private static final String CONFLICT_ADVICE =
       "Copy the changes to an input in which each key has one partition, and start a new job on it.";
 
-  /** Stands for a row, of which only the existence is stored. */
-  private static final Codec<Boolean> PRESENCE_CODEC =
-      Codecs.createCodec("presence", (_, _) -> {}, _ -> true);
-
   private final TableSchema<K, Boolean> schema;
   private final MapState<K, StoredRow<Boolean>> entries;
 
@@ -49,7 +45,7 @@ public final class ChangeSourceFunction<K, V>
   private final Map<Integer, RereadHistory> historiesByPartition = new HashMap<>();
 
   private ChangeSourceFunction(StateRegistry registry, ChangeCodecs<K, V> source) {
-    schema = new TableSchema<>(source.originName(), source.keyCodec(), PRESENCE_CODEC);
+    schema = new TableSchema<>(source.originName(), source.keyCodec(), ChangeCodecs.PRESENCE_CODEC);
     entries =
         registry.declareMapState(
             "keys", source.keyCodec(), source.createStateCodec(schema.createStateCodec()));
