@@ -75,7 +75,7 @@ public final class ChangeSourceFunction<K, V>
         new Delivery<>(computeBucket(update.key(), keyCodec), update, RereadHistory.EMPTY));
   }
 
-  private static <K> long computeBucket(K key, Codec<K> keyCodec) {
+  static <K> long computeBucket(K key, Codec<K> keyCodec) {
     ByteArrayOutput output = new ByteArrayOutput(16);
     keyCodec.writeValue(key, output);
     CRC32C checksum = new CRC32C();
