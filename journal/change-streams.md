@@ -48,3 +48,39 @@ The source is a stream that has a table's reader.
 - A Debezium truncation has no key, so it has no order among other partitions. It halts the job, and is no invalid record, which a job could ignore.
 - An operator that an upgrade adds would lack the earlier rows, and an erased key would later be retracted from a group that lacks it. Both are refused.
 - A sum has 128 bits between barriers. With `Math.addExact`, the order of arrival would decide whether a job halts.
+
+## Results
+
+`weir run order-view --bounded --parallelism 4 --state-memory 2g` read Kafka and wrote PostgreSQL, with a heap of 2 GiB and `-XX:ActiveProcessorCount=4`. The input was a snapshot of orders, as many updates and deletes
+with new, skewed foreign keys, and a tenth as many changes of customers. The machine had 32 cores and a load of 30 to 41, so these are upper bounds. Times include the JVM's start, and not the servers' CPU.
+
+| Changes | Rows | Seconds, three runs | CPU-seconds | Tables of the third run |
+| --- | --- | --- | --- | --- |
+| 440,000 | 187,478 | 9.4, 7.1, 7.3 | 29.9, 24.5, 24.3 | Equal a model |
+| 4,400,000 | 1,873,149 | 44.4, 41.7, 43.5 | 108.6, 108.1, 103.0 | Equal a model |
+
+That is about 20 microseconds of CPU for each further change, which passes up to eight keyed functions. It was not compared with Flink.
+
+**The maximum is the largest cost:** 39% of the samples in the first version, against 8% for reading files and 4% for Debezium's fields. Each access to the sorted map copies and indexes every page on its path.
+These single runs read files:
+
+| The counts of a maximum's inputs | 4.4 million changes, mostly distinct inputs | A million referrers, ten for each input |
+| --- | --- | --- |
+| In the sorted map: two descents for each input | 108 CPU-s | 60 CPU-s |
+| **In a hash map; a descent only for a new or last one** | 114 CPU-s | 49 CPU-s |
+
+The expected gain for distinct inputs did not appear, and their state is larger. The hash map stays because prices and quantities repeat. One descent that reads and writes would help both cases.
+
+**One foreign row with a million referrers.** One change moved them all to another group, and the output was exact. The lag was 6.6 s at the last status before that checkpoint with the first version, and 2.9 s with the second.
+When that row changes in every checkpoint, each rewrites all its referrers, and checkpoints took 6 to 10 s with the first version. With `--state-memory 64m` they took about 30 s, and the run was ended after 280 s.
+The keys that wait for an output's callback must fit into the state memory, or the job halts.
+
+**State beyond memory is slow.** With `--state-memory 16m`, the 440,000 changes were exact, but took 74 s. Each stage has its own copy of a key, so one change can miss the memory in all of them.
+With 64 MiB and the million referrers, 39% of the samples were below `TieredStore.needsCheckpoint`.
+
+## Not done
+
+- The referrers and the inputs of a minimum are not prefetched, so a read from the snapshot store blocks their task.
+- A stage that follows another with the same key still has its own shuffle and state.
+- An upgrade cannot fill a new operator from the saved rows, and no fixture has the state of a change stream.
+- The Debezium events in the tests follow its documentation. No Debezium connector was run.

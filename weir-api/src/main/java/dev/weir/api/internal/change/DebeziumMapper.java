@@ -90,7 +90,8 @@ public final class DebeziumMapper<K, V>
         case "d" -> null;
         case "t" ->
             throw new JobHaltedException(
-                "The input of the rows %s has a Debezium truncate event, which names no keys and has no order among the other partitions' changes. Take a new snapshot into an empty topic, and start a new job on it.".formatted(rowFormat.getTypeNames()));
+                "The input of the rows %s has a Debezium truncate event, which names no keys and has no order among the other partitions' changes. Take a new snapshot into an empty topic, and start a new job on it."
+                    .formatted(rowFormat.getTypeNames()));
         default -> throw new InvalidRecordException("op is none of r, c, u and d");
       };
     }
