@@ -25,29 +25,34 @@ final class FetchSchedule {
 
   private static final int GAP_COUNT = 4;
 
-  /** A reader is slow until this many barriers have passed without a sign of it. */
-  private static final int SLOW_BARRIER_COUNT = 4;
+  /** A fetch is omitted after this many punctual barriers without a backlog or a slow fetch. */
+  private static final int STEADY_BARRIER_COUNT = 8;
 
   private final ArrayDeque<Long> barrierGapsMillis = new ArrayDeque<>();
   private boolean hasBarrier;
   private long barrierMillis;
 
   private long latestSendMillis;
-  private int remainingSlowCount = SLOW_BARRIER_COUNT;
+  private int missingSteadyCount = STEADY_BARRIER_COUNT;
 
   synchronized void recordFetch(long nowMillis, boolean hasBacklog) {
     latestSendMillis = nowMillis;
-    if (hasBacklog) remainingSlowCount = SLOW_BARRIER_COUNT;
+    if (hasBacklog) missingSteadyCount = STEADY_BARRIER_COUNT;
   }
 
   /** Records that the task has read the last queued record of a partition. */
   synchronized void recordDrain(long nowMillis) {
-    if (nowMillis - latestSendMillis > LEAD_MILLIS / 2) remainingSlowCount = SLOW_BARRIER_COUNT;
+    if (nowMillis - latestSendMillis > LEAD_MILLIS / 2) missingSteadyCount = STEADY_BARRIER_COUNT;
   }
 
   synchronized void recordBarrier(long nowMillis, boolean hasQueuedRecords) {
-    remainingSlowCount =
-        hasQueuedRecords ? SLOW_BARRIER_COUNT : Math.max(0, remainingSlowCount - 1);
+    boolean isPunctual =
+        !barrierGapsMillis.isEmpty()
+            && Math.abs(nowMillis - computeExpectedMillis()) <= LEAD_MILLIS / 2;
+    missingSteadyCount =
+        isPunctual && !hasQueuedRecords
+            ? Math.max(0, missingSteadyCount - 1)
+            : STEADY_BARRIER_COUNT;
     if (hasBarrier) barrierGapsMillis.add(nowMillis - barrierMillis);
     if (barrierGapsMillis.size() > GAP_COUNT) barrierGapsMillis.remove();
     hasBarrier = true;
@@ -57,9 +62,9 @@ final class FetchSchedule {
   /** Returns the time of the fetch that follows one at {@code sendMillis}. */
   synchronized long computeDueMillis(long sendMillis) {
     if (barrierGapsMillis.isEmpty()) return sendMillis + INTERVAL_MILLIS;
-    long expectedMillis = barrierMillis + Collections.min(barrierGapsMillis);
+    long expectedMillis = computeExpectedMillis();
     long lastFetchMillis = expectedMillis - LEAD_MILLIS;
-    if (remainingSlowCount == 0
+    if (missingSteadyCount == 0
         && lastFetchMillis - sendMillis >= INTERVAL_MILLIS
         && lastFetchMillis - sendMillis <= MAX_INTERVAL_MILLIS) return lastFetchMillis;
     long pauseMillis =
@@ -67,5 +72,9 @@ final class FetchSchedule {
     // Rounds to the nearest time that is a whole number of intervals from the last fetch.
     long latestMillis = sendMillis + pauseMillis + INTERVAL_MILLIS / 2;
     return latestMillis - Math.floorMod(latestMillis - lastFetchMillis, INTERVAL_MILLIS);
+  }
+
+  private long computeExpectedMillis() {
+    return barrierMillis + Collections.min(barrierGapsMillis);
   }
 }

@@ -27,22 +27,23 @@ final class FetchScheduleTest {
   @CsvSource({"1000, 50, 2", "1000, 51, 3", "2000, 50, 2", "2000, 51, 2.5"})
   void omitsFetchOnlyIfRecordsAreReadQuickly(
       long gapMillis, long drainMillis, double fetchesPerSecond) {
-    assertThat(simulateBarriers(() -> gapMillis, drainMillis))
-        .isEqualTo(new Outcome(fetchesPerSecond, LEAD_MILLIS));
+    Outcome outcome = simulateBarriers(() -> gapMillis, drainMillis);
+    assertThat(outcome.fetchesPerSecond()).isBetween(fetchesPerSecond, fetchesPerSecond + 0.01);
+    assertThat(outcome.maxAgeMillis()).isEqualTo(LEAD_MILLIS);
   }
 
   @Test
   void omitsNoFetchAfterBacklogOrUnreadRecords() {
     FetchSchedule schedule = new FetchSchedule();
-    for (int index = 0; index <= 4; index++) schedule.recordBarrier(1000L * index, false);
+    for (int index = -5; index <= 4; index++) schedule.recordBarrier(1000L * index, false);
     assertThat(schedule.computeDueMillis(4500)).isEqualTo(4900);
     schedule.recordFetch(4500, /* hasBacklog= */ true);
     assertThat(schedule.computeDueMillis(4500)).isEqualTo(4700);
 
-    for (int index = 5; index <= 8; index++) schedule.recordBarrier(1000L * index, false);
-    assertThat(schedule.computeDueMillis(8500)).isEqualTo(8900);
-    schedule.recordBarrier(9000, /* hasQueuedRecords= */ true);
-    assertThat(schedule.computeDueMillis(9500)).isEqualTo(9700);
+    for (int index = 5; index <= 12; index++) schedule.recordBarrier(1000L * index, false);
+    assertThat(schedule.computeDueMillis(12_500)).isEqualTo(12_900);
+    schedule.recordBarrier(13_000, /* hasQueuedRecords= */ true);
+    assertThat(schedule.computeDueMillis(13_500)).isEqualTo(13_700);
   }
 
   @Test
