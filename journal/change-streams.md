@@ -83,4 +83,5 @@ With 64 MiB and the million referrers, 39% of the samples were below `TieredStor
 - The referrers and the inputs of a minimum are not prefetched, so a read from the snapshot store blocks their task.
 - A stage that follows another with the same key still has its own shuffle and state.
 - An upgrade cannot fill a new operator from the saved rows, and no fixture has the state of a change stream.
-- The Debezium events in the tests follow its documentation. No Debezium connector was run.
+- The Debezium events in the tests follow its documentation. A separate run with Debezium 3.2.2 showed that integer arrays, UUID arrays and hstores have placeholders of their own,
+  which the first version wrote as values. A connector with another `unavailable.value.placeholder` is still not recognized.

@@ -11,7 +11,7 @@ import dev.weir.api.source.InputFormat;
  * <p>The operations {@code r}, {@code c} and {@code u} set the row to {@code after}. The operation
  * {@code d} and a tombstone delete it. The key is that of the message, or, if it has none, that of
  * the row. A truncation halts the job, even if it consumes invalid records. A row is invalid if a
- * text that it reads is Debezium's placeholder of an unchanged large value.
+ * column that it reads has the default placeholder of an unchanged large value.
  */
 public final class DebeziumFormats {
   private DebeziumFormats() {}

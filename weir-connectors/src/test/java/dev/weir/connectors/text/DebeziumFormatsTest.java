@@ -11,7 +11,9 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
 import dev.weir.api.source.MessageFormat;
+import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Single quotes in the JSON of these tests stand for double quotes. */
 class DebeziumFormatsTest {
   record Customer(String name, @Nullable List<String> tags) {}
+
+  record LargeColumns(
+      @Nullable List<Long> numbers, @Nullable List<UUID> ids, @Nullable String text) {}
 
   record LineKey(long orderId, String item) {}
 
@@ -87,6 +92,26 @@ class DebeziumFormatsTest {
     assertThatThrownBy(() -> decodeMessage(FORMAT, key, value))
         .isInstanceOf(InvalidRecordException.class)
         .hasMessageContaining(expectedCause);
+  }
+
+  @Test
+  void rejectsPlaceholderOfEachColumnType() throws Exception {
+    var format = DebeziumFormats.createFormat("id", Long.class, LargeColumns.class);
+    String event = "{'op':'u','after':{'id':7,%s}}";
+    String numbers = Arrays.toString("__debezium_unavailable_value".getBytes(UTF_8));
+    for (String column :
+        List.of(
+            "'numbers':" + numbers,
+            "'ids':['b68a35a7-17ad-35b3-af2a-ae46edb4545a']",
+            "'text':'{\\'__debezium_unavailable_value\\':\\'__debezium_unavailable_value\\'}'",
+            "'text':'X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=='")) {
+      assertThatThrownBy(() -> decodeMessage(format, null, event.formatted(column)), column)
+          .isInstanceOf(InvalidRecordException.class)
+          .hasMessageContaining("REPLICA IDENTITY");
+    }
+    for (String other : List.of("[]", "[95,95]", numbers.replace("]", ",1]")))
+      assertThat(decodeMessage(format, null, event.formatted("'numbers':" + other)).row())
+          .isNotNull();
   }
 
   private static <T> T decodeMessage(InputFormat<T> format, String key, String value)

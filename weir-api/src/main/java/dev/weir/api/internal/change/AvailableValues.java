@@ -1,8 +1,13 @@
 package dev.weir.api.internal.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InvalidRecordException;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The columns of a Debezium row. An update omits a large value that it has not changed, and has a
@@ -11,21 +16,64 @@ import java.util.List;
 record AvailableValues(FieldValues fields, List<String> names) implements FieldValues {
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
-  /** The placeholder of a binary column, in the Base64 of the JSON converter. */
-  private static final String BINARY_PLACEHOLDER = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
+  /** They are also the elements of the placeholder of an integer array. */
+  private static final byte[] PLACEHOLDER_BYTES = PLACEHOLDER.getBytes(UTF_8);
+
+  /** The forms for a text, a binary column in two encodings, a UUID and an hstore. */
+  private static final List<String> PLACEHOLDER_TEXTS =
+      List.of(
+          PLACEHOLDER,
+          Base64.getEncoder().encodeToString(PLACEHOLDER_BYTES),
+          HexFormat.of().formatHex(PLACEHOLDER_BYTES),
+          UUID.nameUUIDFromBytes(PLACEHOLDER_BYTES).toString(),
+          "{\"%1$s\":\"%1$s\"}".formatted(PLACEHOLDER));
+
+  /** Compares the elements of a list with {@link #PLACEHOLDER_BYTES}. */
+  private static final class ElementMatcher {
+    private int elementCount;
+    private boolean isPrefix = true;
+
+    void addElement(FieldValues item) {
+      try {
+        isPrefix =
+            isPrefix
+                && elementCount < PLACEHOLDER_BYTES.length
+                && item.getString(0).equals(Byte.toString(PLACEHOLDER_BYTES[elementCount]));
+      } catch (InvalidRecordException _) {
+        isPrefix = false; // The element is null or a structure.
+      }
+      elementCount++;
+    }
+
+    boolean isPlaceholder() {
+      return isPrefix && elementCount == PLACEHOLDER_BYTES.length;
+    }
+  }
 
   @Override
   public String getString(int index) throws InvalidRecordException {
     String text = fields.getString(index);
-    if (!text.equals(PLACEHOLDER) && !text.equals(BINARY_PLACEHOLDER)) return text;
-    throw new InvalidRecordException(
-        "%s is %s, because the update did not change it; set the table's REPLICA IDENTITY to FULL"
-            .formatted(names.get(index), PLACEHOLDER));
+    if (PLACEHOLDER_TEXTS.contains(text)) throw createFailure(index);
+    return text;
   }
 
   @Override
   public void forEachElement(int index, ItemConsumer consumer) throws InvalidRecordException {
-    fields.forEachElement(index, checkItems(index, consumer));
+    ElementMatcher matcher = new ElementMatcher();
+    ItemConsumer checkedConsumer = checkItems(index, consumer);
+    fields.forEachElement(
+        index,
+        item -> {
+          matcher.addElement(item);
+          checkedConsumer.acceptItem(item);
+        });
+    if (matcher.isPlaceholder()) throw createFailure(index);
+  }
+
+  private InvalidRecordException createFailure(int index) {
+    return new InvalidRecordException(
+        "%s is %s, because the update did not change it; set the table's REPLICA IDENTITY to FULL"
+            .formatted(names.get(index), PLACEHOLDER));
   }
 
   @Override
