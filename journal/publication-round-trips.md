@@ -1,5 +1,7 @@
 # Needless round trips of a Kafka publication
 
+The opening batch was [removed later](slow-broker.md), with its model and tests.
+
 **Problem.** On 128 workers and 40 brokers, [the publication set the lag](time-breakdown.md), while the workers were 70% idle. The timeline of that run showed four causes.
 
 | Observation | Cause | Change |
