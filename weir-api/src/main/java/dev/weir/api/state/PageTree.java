@@ -19,6 +19,14 @@ final class PageTree {
   /** A larger page is split, unless it has too few entries; see journal/ordered-state.md. */
   private static final int MAX_PAGE_BYTES = 512;
 
+  /**
+   * A leaf grows to hold this many large entries, because each page costs a row of the store
+   * (journal/joins.md).
+   */
+  private static final int LEAF_ENTRY_COUNT = 16;
+
+  private static final int MAX_LEAF_BYTES = 4096;
+
   /** A page that a removal leaves below this size is merged with a sibling, if both fit. */
   private static final int MIN_PAGE_BYTES = MAX_PAGE_BYTES / 4;
 
@@ -138,8 +146,15 @@ final class PageTree {
     return page.isLeaf() ? 1 : 2;
   }
 
+  private static int getMaxBytes(TreePage page) {
+    long entryBytes = page.getByteCount() / page.entryCount;
+    return page.isLeaf()
+        ? Math.clamp(LEAF_ENTRY_COUNT * entryBytes, MAX_PAGE_BYTES, MAX_LEAF_BYTES)
+        : MAX_PAGE_BYTES;
+  }
+
   private static boolean needsSplit(TreePage page) {
-    return page.getByteCount() > MAX_PAGE_BYTES && page.entryCount >= 2 * getMinEntryCount(page);
+    return page.getByteCount() > getMaxBytes(page) && page.entryCount >= 2 * getMinEntryCount(page);
   }
 
   /** The last page of a level leaves a full page behind, so that ascending keys fill all pages. */
@@ -148,15 +163,15 @@ final class PageTree {
       pagesById.putValue(parent.getChildId(index), child);
       return parent;
     }
-    int pageCount = Math.ceilDiv(child.getByteCount(), MAX_PAGE_BYTES);
-    int targetBytes = isLastPage ? MAX_PAGE_BYTES : child.getByteCount() / pageCount;
+    int maxBytes = getMaxBytes(child);
+    int pageCount = Math.ceilDiv(child.getByteCount(), maxBytes);
+    int targetBytes = isLastPage ? maxBytes : child.getByteCount() / pageCount;
     int minCount = getMinEntryCount(child);
     List<TreePage.EncodedEntry> siblings = new ArrayList<>();
     for (int startIndex = 0, endIndex; startIndex < child.entryCount; startIndex = endIndex) {
       int startOffset = child.getEntryOffset(startIndex);
       endIndex = child.entryCount;
-      if (child.getByteCount() - startOffset > MAX_PAGE_BYTES
-          && endIndex - startIndex >= 2 * minCount) {
+      if (child.getByteCount() - startOffset > maxBytes && endIndex - startIndex >= 2 * minCount) {
         endIndex = startIndex + minCount;
         while (endIndex < child.entryCount - minCount
             && child.getEntryOffset(endIndex + 1) - startOffset <= targetBytes) endIndex++;
