@@ -71,7 +71,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
   /** Keeps the rows for which {@code predicate} holds. A row that ceases to match is deleted. */
   public final ChangeStream<K, V> filterRows(Predicate<? super V> predicate) {
     return new ChangeStream<>(
-        codecs.originName(),
+        describeStep("filter").originName(),
         convertRows((_, row) -> predicate.test(row) ? row : null),
         keyType,
         rowType);
@@ -81,7 +81,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
   public final <R> ChangeStream<K, R> mapRows(
       Class<R> resultType, BiFunction<? super K, ? super V, ? extends R> mapper) {
     return new ChangeStream<>(
-        codecs.originName(),
+        describeStep("map").originName(),
         this.<R>convertRows(
             (key, row) ->
                 Objects.requireNonNull(
@@ -89,6 +89,12 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
                     "The mapper returned null; to omit a row, call filterRows")),
         keyType,
         resultType);
+  }
+
+  /** Makes {@code kind} part of the schema of later state, so that an upgrade cannot change it. */
+  private ChangeCodecs<K, V> describeStep(String kind) {
+    return new ChangeCodecs<>(
+        codecs.originName() + "." + kind, codecs.keyCodec(), codecs.rowCodec());
   }
 
   /** A null result of {@code converter} deletes the row. */
@@ -107,7 +113,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
       ChangeStream<K, U> right,
       Class<R> resultType,
       BiFunction<? super V, ? super U, R> joiner) {
-    return addKeyJoin(name, right, resultType, RowJoiner.forInnerJoin(joiner));
+    return addKeyJoin(name, right, resultType, RowJoiner.forInnerJoin(joiner), "inner");
   }
 
   /** Has a row for each key of this stream. {@code joiner} gets null if {@code right} has none. */
@@ -116,18 +122,23 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
       ChangeStream<K, U> right,
       Class<R> resultType,
       BiFunction<V, @Nullable U, R> joiner) {
-    return addKeyJoin(name, right, resultType, RowJoiner.forLeftJoin(joiner));
+    return addKeyJoin(name, right, resultType, RowJoiner.forLeftJoin(joiner), "left");
   }
 
   private <U, R> ChangeStream<K, R> addKeyJoin(
-      String name, ChangeStream<K, U> right, Class<R> resultType, RowJoiner<V, U, R> joiner) {
+      String name,
+      ChangeStream<K, U> right,
+      Class<R> resultType,
+      RowJoiner<V, U, R> joiner,
+      String kind) {
     return new ChangeStream<>(
         name,
         partitionChanges()
             .applyTwoInputFunction(
                 name,
                 right.partitionChanges(),
-                registry -> new KeyJoinFunction<>(registry, codecs, right.codecs, joiner)),
+                registry ->
+                    new KeyJoinFunction<>(registry, describeStep(kind), right.codecs, joiner)),
         keyType,
         resultType);
   }
@@ -143,7 +154,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
       Class<R> resultType,
       BiFunction<? super V, ? super U, R> joiner) {
     return addForeignKeyJoin(
-        name, right, foreignKeySelector, resultType, RowJoiner.forInnerJoin(joiner));
+        name, right, foreignKeySelector, resultType, RowJoiner.forInnerJoin(joiner), "inner");
   }
 
   /** Like {@link #joinByForeignKey}, but a row without a match is joined with null. */
@@ -154,7 +165,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
       Class<R> resultType,
       BiFunction<V, @Nullable U, R> joiner) {
     return addForeignKeyJoin(
-        name, right, foreignKeySelector, resultType, RowJoiner.forLeftJoin(joiner));
+        name, right, foreignKeySelector, resultType, RowJoiner.forLeftJoin(joiner), "left");
   }
 
   private <F, U, R> ChangeStream<K, R> addForeignKeyJoin(
@@ -162,11 +173,12 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
       ChangeStream<F, U> right,
       Function<V, @Nullable F> foreignKeySelector,
       Class<R> resultType,
-      RowJoiner<V, U, R> joiner) {
+      RowJoiner<V, U, R> joiner,
+      String kind) {
     ChangeCodecs<K, R> result = createCodecs(name, keyType, resultType);
     return new ChangeStream<>(
         name,
-        new ForeignKeyJoin<>(codecs, right.codecs, result, foreignKeySelector, joiner)
+        new ForeignKeyJoin<>(describeStep(kind), right.codecs, result, foreignKeySelector, joiner)
             .addFunctions(partitionChanges(), right.partitionChanges()),
         keyType,
         resultType);

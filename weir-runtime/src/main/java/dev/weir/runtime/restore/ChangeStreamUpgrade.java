@@ -45,7 +45,7 @@ public final class ChangeStreamUpgrade {
           JobShape.OperatorShape shape = saved.shape().operators().get(name);
           if (shape != null && !listSchemas(shape).equals(schemas))
             throw new ConfigurationException(
-                "The function %s of a change stream saved its state as %s, and cannot continue with %s, because an input, a type or an aggregate has changed.%s"
+                "The function %s of a change stream saved its state as %s, and cannot continue with %s, because an input, an operator, a type or an aggregate has changed.%s"
                     .formatted(name, listSchemas(shape), schemas, ADVICE));
           if (shape != null || schemas.isEmpty()) return;
           Optional<String> input = findSavedInput(saved, plan, name);

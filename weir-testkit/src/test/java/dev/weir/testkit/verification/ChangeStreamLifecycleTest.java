@@ -46,6 +46,8 @@ final class ChangeStreamLifecycleTest {
     ADDED_SINK,
     ADDED_OUTPUT,
     ADDED_AGGREGATE,
+    ADDED_FILTER,
+    LEFT_JOIN,
     OTHER_INPUT
   }
 
@@ -150,6 +152,8 @@ final class ChangeStreamLifecycleTest {
   @CsvSource({
     "ADDED_OUTPUT, new function more-output would lack the earlier changes",
     "ADDED_AGGREGATE, function sum-members of a change stream saved its state as",
+    "ADDED_FILTER, function join of a change stream saved its state as",
+    "LEFT_JOIN, function join of a change stream saved its state as",
     "OTHER_INPUT, function rows-output of a change stream saved its state as"
   })
   void refusesVersionThatWouldLackRows(Version nextVersion, String expectedCause) {
@@ -214,6 +218,10 @@ final class ChangeStreamLifecycleTest {
     var sums = groups.aggregateRows("sum", Amount.class, group -> new Amount(group.getValue(sum)));
     sums.writeChanges("sums", "parity");
     (version == Version.OTHER_INPUT ? sums : rows).writeChanges("rows", "id");
+    var right = version == Version.ADDED_FILTER ? rows.filterRows(_ -> true) : rows;
+    if (version == Version.LEFT_JOIN)
+      rows.leftJoinByKey("join", right, Amount.class, (row, _) -> row);
+    else rows.joinByKey("join", right, Amount.class, (row, _) -> row);
     if (version == Version.ADDED_OUTPUT) rows.writeChanges("more", "id");
     return pipeline;
   }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The encodings of one change stream.
  *
- * @param originName the source or keyed function that emits the changes
+ * @param originName the source or keyed function that emits the changes, and the kind of each later
+ *     step
  */
 public record ChangeCodecs<K, V>(String originName, Codec<K> keyCodec, Codec<V> rowCodec) {
   /** Starts the value schema of at least one state of each function of a change stream. */
