@@ -62,6 +62,7 @@ public final class RecordPosition {
     sequence = other.sequence;
     hasExpiryLimit = other.hasExpiryLimit;
     expiryLimit = other.expiryLimit;
+    isInSavedKey = other.isInSavedKey;
   }
 
   public void moveTo(int newPartition, long newOffset, long newWatermark) {

@@ -243,7 +243,7 @@ public final class OperatorChain {
               };
       if (operator instanceof GroupingOperator<?> grouping)
         groupingsByNode.put(nodeIndex, grouping);
-      if (scansSavedKeys && !(getNodes().get(nodeIndex) instanceof FunctionNode<?, ?>))
+      if (scansSavedKeys && !SavedKeyRouting.isStateless(getNodes().get(nodeIndex)))
         operator = createSavedKeyRouting().guardOperator(nodeIndex, operator);
       operatorsByNode.put(nodeIndex, operator);
     }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.task;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.graph.AsyncNode;
 import dev.weir.api.graph.FunctionNode;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
@@ -73,9 +74,14 @@ final class SavedKeyRouting {
             index ->
                 switch (nodes.get(index)) {
                   case OutputNode<?> _ -> false;
-                  case FunctionNode<?, ?> _ -> feedsOtherState(index);
+                  case Node node when isStateless(node) -> feedsOtherState(index);
                   default -> !acceptsRepeats(index);
                 });
+  }
+
+  /** Returns whether {@link RecordPosition#isInSavedKey} follows a record through {@code node}. */
+  static boolean isStateless(Node node) {
+    return node instanceof FunctionNode<?, ?> || node instanceof AsyncNode<?, ?>;
   }
 
   private boolean acceptsRepeats(int nodeIndex) {

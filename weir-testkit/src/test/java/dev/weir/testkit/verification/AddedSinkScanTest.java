@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.DataStream;
 import dev.weir.api.FunctionStream;
 import dev.weir.api.JobArguments;
 import dev.weir.api.KeyedContext;
@@ -24,6 +25,7 @@ import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,8 @@ final class AddedSinkScanTest {
     /** From the scan of the second function alone, which corrects the two previous paths. */
     SECOND_SCAN,
     SHUFFLE,
+    /** Through an asynchronous call, whose results are also appended. */
+    CALL,
     /** Through a function that counts its records, and writes only upserts. */
     COUNTER,
     /** From the scan of the counter alone, which corrects the previous path. */
@@ -102,7 +106,7 @@ final class AddedSinkScanTest {
         case CHECKPOINT_CALLBACK, CALLBACK_TO_COUNTER -> context.requestCheckpointCallback();
         case SECOND_SCAN, COUNTER_SCAN -> {}
         case TIMER -> context.registerTimer(Long.MIN_VALUE);
-        case DIRECT, SECOND_FUNCTION, SHUFFLE, COUNTER -> processCheckpoint(context);
+        case DIRECT, SECOND_FUNCTION, SHUFFLE, CALL, COUNTER -> processCheckpoint(context);
       }
     }
   }
@@ -180,7 +184,7 @@ final class AddedSinkScanTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DIRECT", "CHECKPOINT_CALLBACK", "SHUFFLE"})
+  @EnumSource(names = {"DIRECT", "CHECKPOINT_CALLBACK", "SHUFFLE", "CALL"})
   void fillsAddedSinkWithoutRepeatingAppends(ScanPath path) {
     runWithAddedSink(path, this::checkOutput);
   }
@@ -270,7 +274,10 @@ final class AddedSinkScanTest {
             .readSource("input", source)
             .partitionByKey(number -> number, Long.class, Long.class)
             .applyFunction("first", registry -> new FirstFunction(registry, path));
-    first.getSideOutput(SIDE_ROWS).writeAppends("first-rows", Row.class);
+    DataStream<Row> sideRows = first.getSideOutput(SIDE_ROWS);
+    if (path == ScanPath.CALL)
+      sideRows = sideRows.mapRecordsAsync("call", CompletableFuture::completedFuture, 8, TIMEOUT);
+    sideRows.writeAppends("first-rows", Row.class);
     FunctionStream<Row> second =
         first
             .forwardSavedKeys()
@@ -286,6 +293,7 @@ final class AddedSinkScanTest {
               .partitionByKey(Row::key, Long.class, Row.class)
               .applyFunction("counter", CountingFunction::new)
               .writeUpserts("keys", Count.class, "key");
+      case CALL -> sideRows.writeUpserts("keys", Row.class, "key");
       case SHUFFLE -> first.writeShuffledUpserts("keys", Row.class, "key");
       case DIRECT, CHECKPOINT_CALLBACK, TIMER -> first.writeUpserts("keys", Row.class, "key");
     }
