@@ -42,7 +42,7 @@ final class AccumulatorParts<A> {
   AccumulatorParts(StateRegistry registry, AggregateFunction<?, A> aggregate) {
     this.aggregate = aggregate;
     codec = aggregate.getAccumulatorCodec();
-    parts = registry.createOrderedState("parts", KeyEncoding.forClass(PartKey.class), codec);
+    parts = registry.declareOrderedState("parts", KeyEncoding.forClass(PartKey.class), codec);
   }
 
   /** Merges two accumulators, of which the first is null if it has no records. */

@@ -29,7 +29,7 @@ public interface StateRegistry {
   }
 
   /** Declares a sorted map. It also uses the name {@code name + ".pages"}. */
-  default <K, V> OrderedState<K, V> createOrderedState(
+  default <K, V> OrderedState<K, V> declareOrderedState(
       String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
     return new PagedOrderedState<>(this, name, keyEncoding, valueCodec);
   }
@@ -107,9 +107,9 @@ public interface StateRegistry {
   }
 
   /** Declares a sorted map with {@link KeyEncoding#forClass} and {@link Codecs#forClass}. */
-  default <K, V> OrderedState<K, V> createOrderedState(
+  default <K, V> OrderedState<K, V> declareOrderedState(
       String name, Class<K> keyType, Class<V> valueType) {
-    return createOrderedState(name, KeyEncoding.forClass(keyType), Codecs.forClass(valueType));
+    return declareOrderedState(name, KeyEncoding.forClass(keyType), Codecs.forClass(valueType));
   }
 
   /** Declares a list with the codec of {@link Codecs#forClass}. */

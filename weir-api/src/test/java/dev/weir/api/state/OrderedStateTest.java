@@ -35,7 +35,7 @@ class OrderedStateTest {
     int maxValueLength = List.of(1, 200, 2500).get((int) seed / 3 % 3);
     int keyCount = List.of(4, 60, 1000, 9000).get((int) seed / 9);
     OrderedState<String, String> state =
-        registry.createOrderedState("map", String.class, String.class);
+        registry.declareOrderedState("map", String.class, String.class);
     NavigableMap<String, String> expected = new TreeMap<>();
     for (int step = 0; step < 6000; step++) {
       int keyIndex = random.nextInt(keyCount);
@@ -84,7 +84,7 @@ class OrderedStateTest {
     String keyPrefix = "k".repeat(List.of(0, 90, 1500).get((int) seed % 3));
     int maxValueLength = List.of(1, 200, 2500).get((int) seed / 3 % 3);
     OrderedState<String, String> state =
-        registry.createOrderedState("map", String.class, String.class);
+        registry.declareOrderedState("map", String.class, String.class);
     NavigableMap<String, String> expected = new TreeMap<>();
     for (int step = 0; step < 20; step++) {
       int firstKey = 10_000 + random.nextInt(1000);
@@ -133,7 +133,7 @@ class OrderedStateTest {
   }
 
   private OrderedState<Long, Long> createFilledState(long entryCount) {
-    OrderedState<Long, Long> state = registry.createOrderedState("map", Long.class, Long.class);
+    OrderedState<Long, Long> state = registry.declareOrderedState("map", Long.class, Long.class);
     for (long key = 0; key < entryCount; key++) state.putValue(key, -key);
     return state;
   }
@@ -176,7 +176,7 @@ class OrderedStateTest {
     pages.putValue(1L, "000108" + "0402" + "7fffffff" + "0161");
     pages.putValue(2L, "000108" + "0402" + "80000005" + "0162");
     OrderedState<Integer, String> state =
-        registry.createOrderedState("map", Integer.class, String.class);
+        registry.declareOrderedState("map", Integer.class, String.class);
     assertThat(state.getFloorEntry(4)).isEqualTo(new Entry<>(-1, "a"));
     assertThat(state.getValue(5)).isEqualTo("b");
   }

@@ -89,9 +89,9 @@ final class KeyStateReader implements StateRegistry {
   }
 
   @Override
-  public <K, V> OrderedState<K, V> createOrderedState(
+  public <K, V> OrderedState<K, V> declareOrderedState(
       String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
-    OrderedState<K, V> state = store.createOrderedState(name, keyEncoding, valueCodec);
+    OrderedState<K, V> state = store.declareOrderedState(name, keyEncoding, valueCodec);
     readersByName.put(
         name,
         () -> {

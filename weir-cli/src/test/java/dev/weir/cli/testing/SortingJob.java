@@ -71,7 +71,7 @@ public final class SortingJob implements Job {
 
   private static KeyedFunction<Long, Long, Row> createFunction(StateRegistry registry) {
     OrderedState<Rank, String> entries =
-        registry.createOrderedState("entries", Rank.class, String.class);
+        registry.declareOrderedState("entries", Rank.class, String.class);
     return (number, context) -> {
       Rank rank = Rank.forNumber(number);
       OrderedState.Entry<Rank, String> previous = entries.getFloorEntry(rank);

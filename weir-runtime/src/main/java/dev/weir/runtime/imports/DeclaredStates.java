@@ -45,9 +45,9 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   }
 
   @Override
-  public <K, V> OrderedState<K, V> createOrderedState(
+  public <K, V> OrderedState<K, V> declareOrderedState(
       String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
-    return addState(name, store.createOrderedState(name, keyEncoding, valueCodec));
+    return addState(name, store.declareOrderedState(name, keyEncoding, valueCodec));
   }
 
   @Override

@@ -132,16 +132,16 @@ final class StateUpgradeTest {
 
   @Test
   void checksAndDropsOrderedStateLikeOthers() {
-    otherDeclarations = registry -> registry.createOrderedState("sorted", Long.class, Long.class);
+    otherDeclarations = registry -> registry.declareOrderedState("sorted", Long.class, Long.class);
     runScript(
         () -> {
           stopJob();
           otherDeclarations =
-              registry -> registry.createOrderedState("sorted", Integer.class, Long.class);
+              registry -> registry.declareOrderedState("sorted", Integer.class, Long.class);
           assertThatThrownBy(() -> submitJob(1))
               .hasMessageContainingAll("state sorted", "ordered<long>", "ordered<int>");
           otherDeclarations =
-              registry -> registry.createOrderedState("sorted", Long.class, String.class);
+              registry -> registry.declareOrderedState("sorted", Long.class, String.class);
           assertThatThrownBy(() -> submitJob(1))
               .hasMessageContainingAll("state sorted", "of long", "of string");
           otherDeclarations = _ -> {};
@@ -200,7 +200,7 @@ final class StateUpgradeTest {
     TimeMapState<E> history =
         registry.declareTimeMapState("history", Codecs.forClass(type), Duration.ofDays(1));
     ListState<E> list = declaresList ? registry.declareListState("list", type) : null;
-    OrderedState<Long, E> ordered = registry.createOrderedState("ordered", Long.class, type);
+    OrderedState<Long, E> ordered = registry.declareOrderedState("ordered", Long.class, type);
     return (_, context) -> {
       E plan = context.getKey();
       if (ordered.isEmpty()) {

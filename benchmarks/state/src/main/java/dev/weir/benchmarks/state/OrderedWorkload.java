@@ -43,7 +43,7 @@ final class OrderedWorkload implements Workload {
     this.pattern = pattern;
     this.keyCount = keyCount;
     this.entryCount = entryCount;
-    ordered = registry.createOrderedState("ordered", KeyEncoding.LONG, Codecs.LONG);
+    ordered = registry.declareOrderedState("ordered", KeyEncoding.LONG, Codecs.LONG);
     map = registry.declareMapState("map", Codecs.LONG, Codecs.LONG);
     value = registry.declareValueState("value", Codecs.LONG);
   }

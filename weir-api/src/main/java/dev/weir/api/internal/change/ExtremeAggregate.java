@@ -25,7 +25,7 @@ public record ExtremeAggregate<V, T>(
   public Accumulator<T, T> createAccumulator(StateRegistry registry) {
     MapState<T, Long> counts = registry.declareMapState("counts:" + name, type, Long.class);
     OrderedState<T, Boolean> inputs =
-        registry.createOrderedState(
+        registry.declareOrderedState(
             "inputs:" + name, KeyEncoding.forClass(type), ChangeCodecs.PRESENCE_CODEC);
     return new Accumulator<>() {
       @Override

@@ -33,7 +33,7 @@ final class RecordBuffer<T> {
   RecordBuffer(StateRegistry registry, String name, String parameters, Codec<T> codec) {
     this.codec = codec;
     entries =
-        registry.createOrderedState(
+        registry.declareOrderedState(
             name, EntryKey.ENCODING, StoredRecord.createCodec(parameters, codec));
     nextIndexState = registry.declareValueState(name + "-next-index", Codecs.LONG);
   }
