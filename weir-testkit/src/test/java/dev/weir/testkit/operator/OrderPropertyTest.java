@@ -11,6 +11,7 @@ import dev.weir.api.DataStream;
 import dev.weir.api.UpsertResults;
 import dev.weir.testkit.JobHarness;
 import dev.weir.testkit.JobResult;
+import dev.weir.testkit.TestInput;
 import dev.weir.testkit.operator.SampleInput.Entry;
 import dev.weir.testkit.operator.SampleInput.Sample;
 import java.time.Duration;
@@ -22,9 +23,11 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
 
 /** Checks the operators whose results depend on the order of ties. */
 class OrderPropertyTest {
@@ -143,6 +146,29 @@ class OrderPropertyTest {
         .hasSameSizeAs(expected.getRows("pairs"))
         .isEqualTo(listRows(expected, "sorted"));
     assertThat(listRows(actual, "top")).hasSize(10).isEqualTo(listRows(expected, "top"));
+  }
+
+  /** The samples of the one input record fill many batches. */
+  @Test
+  void keepsTheOrderOfOneOffsetAcrossBatches() {
+    List<Sample> samples =
+        LongStream.range(0, 2000).mapToObj(id -> new Sample(id, 0, 0, 0)).toList();
+    TestInput<List<Sample>> input = TestInput.fromRecords(List.of(samples));
+    JobResult result =
+        SampleInput.createHarness(
+                (pipeline, connectors) -> {
+                  DataStream<Sample> stream =
+                      pipeline
+                          .readSource("samples", connectors.getSource(input))
+                          .flatMapRecords(list -> list);
+                  numberSamples(
+                          partitionSamples(stream)
+                              .sortByTime("sort", Sample::time)
+                              .discardLateRecords())
+                      .writeAppends("sorted", Ranked.class);
+                })
+            .runJob();
+    assertRows(result, "sorted", rankSamples(samples, TIME_ORDER, samples.size()));
   }
 
   /** Ranks each key's samples in the order in which a later function gets them. */
