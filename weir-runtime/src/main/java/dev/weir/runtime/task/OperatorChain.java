@@ -84,15 +84,11 @@ public final class OperatorChain {
     return new SavedKeyRouting(getNodes(), environment.shape().getOutput(), position);
   }
 
-  /** See {@link OperatorRuntime#getSourceRank}. */
-  int computeSourceRank() {
-    if (!(environment.plan().getStageNode(stage) instanceof SourceNode<?> source))
-      return OperatorRuntime.NO_SOURCE;
-    return environment.plan().listSources().stream()
-        .map(SourceNode::name)
-        .sorted()
-        .toList()
-        .indexOf(source.name());
+  /** See {@link OperatorRuntime#getSourceName}. */
+  String findSourceName() {
+    return environment.plan().getStageNode(stage) instanceof SourceNode<?> source
+        ? source.name()
+        : "";
   }
 
   boolean shufflesUpserts() {

@@ -18,7 +18,7 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
   final TaskMeter meter;
   final Operator<Object> mainConsumer;
   boolean isInPrefetch;
-  private final int sourceRank;
+  private final String sourceName;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
@@ -26,7 +26,7 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
     position = chain.getPosition();
     latch = chain.getLatch();
     meter = chain.getMeter();
-    sourceRank = chain.computeSourceRank();
+    sourceName = chain.findSourceName();
     mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
     for (OutputTag<?> tag : tags)
@@ -87,8 +87,8 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
   }
 
   @Override
-  public final int getSourceRank() {
-    return sourceRank;
+  public final String getSourceName() {
+    return sourceName;
   }
 
   @Override

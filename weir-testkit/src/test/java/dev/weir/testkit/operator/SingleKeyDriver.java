@@ -88,7 +88,8 @@ final class SingleKeyDriver {
             switch (method.getName()) {
               case "getKey" -> 0L;
               case "getOffset" -> -1L;
-              case "getPartition", "getSourceRank" -> -1;
+              case "getPartition" -> -1;
+              case "getSourceName" -> "";
               case "getRecordWatermark" -> watermark;
               case "registerTimer" -> timers.add((Long) arguments[0]);
               case "requestCheckpointCallback", "isSavedKeyPending" -> false;

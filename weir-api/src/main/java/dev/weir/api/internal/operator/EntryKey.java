@@ -6,20 +6,26 @@ import dev.weir.api.state.KeyEncoding;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sort key of a record in a {@link RecordBuffer}. All components after {@code time} are
+ * The sort key of a record in a {@link RecordBuffer}. The numbers after {@code source} are
  * unsigned, and 0 where they do not apply.
  *
+ * @param source the source's name, which no upgrade changes for a saved record; or empty
  * @param index ascends with the arrival of the records whose other components are equal
  */
-record EntryKey(long time, long source, long partition, long offset, long hash, long index)
+record EntryKey(long time, String source, long partition, long offset, long hash, long index)
     implements Comparable<EntryKey> {
-  /** Writes each unsigned component as its byte count and its big-endian bytes. */
+  /**
+   * Writes the source as ASCII and a zero, and each unsigned number as its byte count and its
+   * big-endian bytes.
+   */
   static final KeyEncoding<EntryKey> ENCODING =
       new KeyEncoding<>() {
         @Override
         public void writeKey(EntryKey key, BinaryOutput output) {
           KeyEncoding.LONG.writeKey(key.time, output);
-          writeUnsigned(key.source, output);
+          for (int index = 0; index < key.source.length(); index++)
+            output.writeByte(key.source.charAt(index));
+          output.writeByte(0);
           writeUnsigned(key.partition, output);
           writeUnsigned(key.offset, output);
           writeUnsigned(key.hash, output);
@@ -30,7 +36,7 @@ record EntryKey(long time, long source, long partition, long offset, long hash, 
         public EntryKey readKey(BinaryInput input) {
           return new EntryKey(
               KeyEncoding.LONG.readKey(input),
-              readUnsigned(input),
+              readName(input),
               readUnsigned(input),
               readUnsigned(input),
               readUnsigned(input),
@@ -39,13 +45,18 @@ record EntryKey(long time, long source, long partition, long offset, long hash, 
 
         @Override
         public String getSchema() {
-          return "time-and-position";
+          return "time-source-position";
         }
       };
 
   /** Returns the lowest key of {@code time}. */
   static EntryKey createFirst(long time) {
-    return new EntryKey(time, 0, 0, 0, 0, 0);
+    return new EntryKey(time, "", 0, 0, 0, 0);
+  }
+
+  /** Returns a key above all of {@code time}. A name has only ASCII characters below DEL. */
+  static EntryKey createLast(long time) {
+    return new EntryKey(time, "\177", 0, 0, 0, 0);
   }
 
   /** Returns the lowest key after all of {@code time}, or null if there is none. */
@@ -56,7 +67,7 @@ record EntryKey(long time, long source, long partition, long offset, long hash, 
   @Override
   public int compareTo(EntryKey other) {
     if (time != other.time) return Long.compare(time, other.time);
-    if (source != other.source) return Long.compareUnsigned(source, other.source);
+    if (!source.equals(other.source)) return source.compareTo(other.source);
     if (partition != other.partition) return Long.compareUnsigned(partition, other.partition);
     if (offset != other.offset) return Long.compareUnsigned(offset, other.offset);
     if (hash != other.hash) return Long.compareUnsigned(hash, other.hash);
@@ -65,6 +76,14 @@ record EntryKey(long time, long source, long partition, long offset, long hash, 
 
   EntryKey withIndex(long newIndex) {
     return new EntryKey(time, source, partition, offset, hash, newIndex);
+  }
+
+  private static String readName(BinaryInput input) {
+    byte next = input.readByte();
+    if (next == 0) return "";
+    StringBuilder name = new StringBuilder();
+    for (; next != 0; next = input.readByte()) name.append((char) next);
+    return name.toString();
   }
 
   private static void writeUnsigned(long value, BinaryOutput output) {

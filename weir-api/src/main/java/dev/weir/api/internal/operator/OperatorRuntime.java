@@ -4,16 +4,13 @@ import dev.weir.api.RecordContext;
 
 /** What the built-in operators need from their task. Each {@link RecordContext} implements it. */
 public interface OperatorRuntime<R> {
-  /** The source rank in a task that runs a keyed function. */
-  int NO_SOURCE = -1;
-
   @SuppressWarnings("unchecked") // A context has one output type.
   static <R> OperatorRuntime<R> fromContext(RecordContext<R> context) {
     return (OperatorRuntime<R>) context;
   }
 
-  /** Returns the index of the task's source among the job's sources, sorted by name. */
-  int getSourceRank();
+  /** Returns the name of the task's source, or "" in a task that runs a keyed function. */
+  String getSourceName();
 
   /**
    * Emits a record that derives from several input records, so that it must not inherit the

@@ -85,12 +85,11 @@ public final class RecordBatch {
     bytes.reserveBytes(endOffset - Integer.BYTES);
     EntryKey key = EntryKey.createFirst(time);
     if (ordersTies) {
-      int sourceRank = OperatorRuntime.fromContext(context).getSourceRank();
-      boolean hasFixedOrder = sourceRank != OperatorRuntime.NO_SOURCE && context.getOffset() >= 0;
+      String source = OperatorRuntime.fromContext(context).getSourceName();
+      boolean hasFixedOrder = !source.isEmpty() && context.getOffset() >= 0;
       long hash = hasFixedOrder ? 0 : hashBytes(bytes.getArray(), endOffset);
       key =
-          new EntryKey(
-              time, sourceRank + 1L, context.getPartition() + 1L, context.getOffset() + 1, hash, 0);
+          new EntryKey(time, source, context.getPartition() + 1L, context.getOffset() + 1, hash, 0);
     }
     EntryKey.ENCODING.writeKey(key, bytes);
     bytes.writeSignedVarLong(time - context.getRecordWatermark());

@@ -89,7 +89,7 @@ final class RecordBuffer<T> {
 
   /** Returns the last record with a time of at most {@code lastTime}, and removes all before it. */
   @Nullable T retainLastThrough(long lastTime) {
-    var entry = entries.getFloorEntry(new EntryKey(lastTime, -1, -1, -1, -1, -1));
+    var entry = entries.getFloorEntry(EntryKey.createLast(lastTime));
     if (entry == null) return null;
     entries.removeRange(null, entry.key());
     return entry.value().decodeRecord();
