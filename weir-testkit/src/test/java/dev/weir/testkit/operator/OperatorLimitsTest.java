@@ -120,6 +120,18 @@ class OperatorLimitsTest {
                     .canReadSchema(saved.getValue().getSchema()));
   }
 
+  /** Saved jobs have these bytes, so a change needs a new schema and a migration. */
+  @Test
+  void keepsTheStoredFormatOfARecord() {
+    SingleKeyDriver driver = Operator.SORT.createDriver(1);
+    driver.advanceWatermark(1);
+    driver.processRecord(new Sample(1, 2, 3, 4));
+    String header = "0001391522";
+    String key = "80000000000000030000000802b8ce096f8cc1a600";
+    String value = "04040100000000000000020000000000000003000000000000000400000000000000";
+    assertThat(driver.formatValueState("records")).isEqualTo(header + key + value);
+  }
+
   @Test
   void requiresADecisionOnLateRecords() {
     assertRefused(

@@ -23,6 +23,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,6 +64,10 @@ final class SingleKeyDriver {
 
   void processRecord(Object record) {
     emitRecord(0, record);
+  }
+
+  String formatValueState(String name) {
+    return HexFormat.of().formatHex(storedValues.get(List.of(name)));
   }
 
   long countStoredBytes() {
