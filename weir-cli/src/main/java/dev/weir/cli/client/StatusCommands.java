@@ -43,7 +43,7 @@ public final class StatusCommands {
             coordinator.name(), role, coordinator.pid(), coordinator.httpAddress(), "", "");
       }
       for (var worker : status.workers()) {
-        String role = worker.isDraining() ? "draining" : "worker";
+        String role = worker.isDraining() ? "draining" : worker.isSlow() ? "slow" : "worker";
         processes.addRow(
             worker.name(),
             role,

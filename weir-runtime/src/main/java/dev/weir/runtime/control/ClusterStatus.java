@@ -38,7 +38,7 @@ public record ClusterStatus(
 
   /**
    * A connected worker. {@code taskCount} counts task indexes, each of which has one task of every
-   * stage.
+   * stage. While {@code isSlow}, its machine gives it too little processor time to get tasks.
    */
   public record WorkerStatus(
       String name,
@@ -47,6 +47,7 @@ public record ClusterStatus(
       int coreCount,
       int taskCount,
       boolean isDraining,
+      boolean isSlow,
       WorkerUsage usage) {}
 
   /** A worker's memory and disk. All figures are 0 until its first heartbeat. */

@@ -5,6 +5,8 @@ public enum Resource {
   /** The stores, the inputs and the output of a job. */
   SERVERS,
   PROCESSOR,
+  /** The probe of {@link #PROCESSOR}, for a check whose outcome is a planned switch. */
+  PROCESSOR_SHARE,
   DISK,
   LINK
 }

@@ -61,7 +61,7 @@ final class Prober {
         () -> {
           String padding = "";
           switch (probe.resource()) {
-            case PROCESSOR -> machine.probeProcessor();
+            case PROCESSOR, PROCESSOR_SHARE -> machine.probeProcessor();
             case DISK -> probeDisk();
             case LINK -> padding = "0".repeat(machine.getLinkProbeByteCount());
             case SERVERS -> throw new IllegalArgumentException("The servers are not a machine");

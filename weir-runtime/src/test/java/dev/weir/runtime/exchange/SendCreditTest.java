@@ -85,7 +85,7 @@ class SendCreditTest {
   }
 
   @Test
-  void keepsTheWindowsOfOtherWorkersWhileOneFillsATaskQueue() {
+  void boundsTheQueueOfAHotKeyAmongEvenlySpreadRecords() {
     int workerCount = 8;
     ClusterModel model = createModel(workerCount, 64, HEAP_LIMIT_BYTES);
     model.setCapacityPerTask(20_000);
@@ -98,6 +98,25 @@ class SendCreditTest {
 
     assertThat(model.runCheckpoints(8)).isLessThan(Duration.ofMillis(400));
     assertThat(otherSource.computeLagSeconds()).isLessThan(0.5);
+  }
+
+  /** Each worker in turn sends a burst to one slow task, whose queue delays all credit. */
+  @Test
+  void keepsItsWindowWhileOtherWorkersFillATaskQueue() {
+    ClusterModel model = createModel(36, 144, HEAP_LIMIT_BYTES);
+    model.recordBytes = KIBIBYTE;
+    model.setInputRate(144 * 500);
+    model.runCheckpoints(3);
+    for (int index = 0; index < 4; index++) model.receivers.get(index).recordsPerSecond = 2500;
+    for (int index = 0; index < 64; index++) {
+      model.senders.get(index).addBurst(index % 4, 1000);
+      if (index % 4 == 0) model.triggerCheckpoint();
+      model.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(model.senders.subList(0, 144))
+        .allSatisfy(
+            source -> assertThat(source.blockedNanos).isLessThan(Duration.ofSeconds(2).toNanos()));
   }
 
   private static ClusterModel createModel(int workerCount, int parallelism, long heapLimitBytes) {

@@ -135,7 +135,7 @@ function renderCluster() {
     ...status.coordinators.map(coordinator =>
       [coordinator.name, createBadge(coordinator.leader ? 'leader' : 'standby'), coordinator.address, coordinator.pid, '', '']),
     ...status.workers.map(worker =>
-      [worker.name, createBadge(worker.draining ? 'draining' : 'worker'), worker.address, worker.pid, worker.core_count, worker.task_count]),
+      [worker.name, createBadge(worker.draining ? 'draining' : worker.slow ? 'slow' : 'worker'), worker.address, worker.pid, worker.core_count, worker.task_count]),
   ]));
   renderHistory(job);
   if (job) renderJob(job);

@@ -614,6 +614,17 @@ public final class AttemptController {
   }
 
   /**
+   * Returns whether the workers limit the job: a sender is out of credit, other than for a trigger,
+   * or the latest trigger has waited for the previous save.
+   */
+  public boolean isLimitedByWorkers() {
+    List<AttemptMetrics> metrics = listMetrics();
+    return triggerDelay.findCause(Duration.ZERO).equals(Optional.of(TriggerDelay.Cause.SAVE))
+        || (metrics.stream().noneMatch(AttemptMetrics::awaitsCheckpoint)
+            && metrics.stream().anyMatch(worker -> !worker.blockedChannel().isEmpty()));
+  }
+
+  /**
    * Ends the attempt on the leader. Workers end it on {@link Command.Cancel} or when their
    * connection closes.
    */

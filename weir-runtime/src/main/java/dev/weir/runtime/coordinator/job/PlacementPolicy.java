@@ -196,6 +196,10 @@ final class PlacementPolicy {
     List<WorkerSession> selected = selectWorkers();
     if (current.stream().anyMatch(worker -> worker.isDraining() && !selected.contains(worker)))
       return Optional.of("A worker is drained");
+    for (WorkerSession worker : current) {
+      if (worker.isSlow() && !selected.contains(worker))
+        return Optional.of("Worker %s gets too little processor time".formatted(worker.getName()));
+    }
     if (!current.stream().allMatch(createHeapFilter())) return Optional.of("A worker lacks heap");
     if (isCatchingUp
         || selected.size() < getMinWorkerCount()

@@ -8,6 +8,7 @@ import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.LinkCheck;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
 import dev.weir.runtime.coordinator.membership.RestartPolicy;
+import dev.weir.runtime.coordinator.membership.SlowWorkerCheck;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.coordinator.status.JobMonitor;
 import dev.weir.runtime.protocol.Command;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +46,15 @@ public final class WorkerSupervisor {
   /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
   private static final Duration MIN_SLOW_WRITE_THRESHOLD = Duration.ofSeconds(10);
 
+  private static final double BUSY_TASK_FRACTION = 0.5;
+
   private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
 
   private final JobContext job;
   private final JobMonitor monitor;
   private final PlacementPolicy placements;
   private final LinkCheck linkCheck;
+  private final SlowWorkerCheck slowWorkerCheck;
   private final Map<Resource, PeerComparison> comparisons = new EnumMap<>(Resource.class);
 
   /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
@@ -71,7 +76,9 @@ public final class WorkerSupervisor {
     this.monitor = monitor;
     this.job = job;
     linkCheck = new LinkCheck(job.leader().workers());
-    for (Resource resource : Resource.values())
+    slowWorkerCheck =
+        new SlowWorkerCheck(job.leader().workers(), job.leader().platform().scheduler());
+    for (Resource resource : EnumSet.complementOf(EnumSet.of(Resource.PROCESSOR_SHARE)))
       comparisons.put(
           resource,
           new PeerComparison(
@@ -82,6 +89,7 @@ public final class WorkerSupervisor {
     workersByReportTime.clear();
     workersByReportTime.addAll(workers);
     attemptTickCount = 0;
+    slowWorkerCheck.recordAttempt();
   }
 
   void recordReport(WorkerSession worker, Report.AttemptReport report) {
@@ -103,6 +111,10 @@ public final class WorkerSupervisor {
   }
 
   public void recordPass(WorkerSession worker, Report.ProbePassed report) {
+    if (report.resource() == Resource.PROCESSOR_SHARE) {
+      slowWorkerCheck.recordPass(worker, report.roundNumber());
+      return;
+    }
     if (report.resource() == Resource.SERVERS) reachableTickCount = PROBE_VALIDITY_TICKS;
     Objects.requireNonNull(comparisons.get(report.resource()))
         .recordPass(worker, report.roundNumber());
@@ -138,6 +150,7 @@ public final class WorkerSupervisor {
     if (stall.isPresent()) return stall;
     attemptTickCount++;
     reachableTickCount = Math.max(0, reachableTickCount - 1);
+    if (attempt.isRunning()) checkSlowWorkers(attempt);
     List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);
     // A silence may be the first sign of a slow machine, so a worker is probed before it returns.
     List<WorkerSession> slowSuspects =
@@ -151,7 +164,7 @@ public final class WorkerSupervisor {
       List<WorkerSession> suspects =
           switch (resource) {
             case SERVERS -> cutOffSuspects;
-            case PROCESSOR -> slowSuspects;
+            case PROCESSOR, PROCESSOR_SHARE -> slowSuspects;
             // A restore fills the disk and the link of just those workers that take over tasks.
             case DISK, LINK -> attempt.isRunning() ? slowSuspects : List.of();
           };
@@ -180,6 +193,28 @@ public final class WorkerSupervisor {
       }
     }
     return Optional.empty();
+  }
+
+  private void checkSlowWorkers(AttemptController attempt) {
+    List<WorkerSession> workers = attempt.getWorkers();
+    // The lag of a source that tells no end offsets does not include its backlog.
+    boolean isBehind = isLagHigh() || monitor.findBottleneck().isPresent();
+    long busyCount =
+        workers.stream().filter(worker -> worker.isBusy() || hasBusyTask(worker)).count();
+    slowWorkerCheck.handleTick(
+        new SlowWorkerCheck.Request(
+            workers,
+            attempt.getPlacement().getParallelism(),
+            isBehind
+                && (workers.stream().anyMatch(WorkerSupervisor::hasBusyTask)
+                    || attempt.isLimitedByWorkers()),
+            isBehind && 2 * busyCount >= workers.size(),
+            placements::canRunOn,
+            roundNumber -> createProbe(attempt, Resource.PROCESSOR_SHARE, roundNumber)));
+  }
+
+  private static boolean hasBusyTask(WorkerSession worker) {
+    return computeBusyFraction(worker) >= BUSY_TASK_FRACTION;
   }
 
   private List<WorkerSession> listCutOffSuspects(AttemptController attempt) {

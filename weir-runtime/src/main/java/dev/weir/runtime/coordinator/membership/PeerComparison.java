@@ -34,9 +34,6 @@ public final class PeerComparison {
   /** A probe of the machine fails if it takes several times as long as this and as the controls. */
   private static final Duration NOMINAL_PROBE_DURATION = Duration.ofMillis(125);
 
-  /** A worker that uses this share of its processors is busy, and may delay its own probe. */
-  private static final double BUSY_SHARE = 0.5;
-
   /** Each failed probe renews it, so a worker returns only after it has passed one. */
   private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
@@ -157,7 +154,7 @@ public final class PeerComparison {
   }
 
   private boolean isBusy(WorkerSession worker) {
-    return isMachine() && worker.getHeartbeat().processorShare() >= BUSY_SHARE;
+    return isMachine() && worker.isBusy();
   }
 
   private void startRound(Request request) {

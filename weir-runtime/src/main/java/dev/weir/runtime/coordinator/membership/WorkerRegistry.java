@@ -96,7 +96,8 @@ public final class WorkerRegistry {
         .sorted(
             Comparator.comparing(WorkerSession::isImpaired)
                 .thenComparingInt(WorkerSession::getQuarantineTickCount)
-                .thenComparing(WorkerSession::isDraining))
+                .thenComparing(WorkerSession::isDraining)
+                .thenComparing(WorkerSession::isSlow))
         .limit(minWorkerCount)
         .toList();
   }

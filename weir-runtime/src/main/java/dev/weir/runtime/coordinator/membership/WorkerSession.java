@@ -29,6 +29,9 @@ public final class WorkerSession {
   /** A worker must answer for this long before a job restarts for it, or trusts it after a loss. */
   private static final int SETTLING_TICKS = Timeouts.countTicks(Duration.ofSeconds(10));
 
+  /** A worker that uses this share of its processors is busy. */
+  private static final double BUSY_SHARE = 0.5;
+
   private final Connection connection;
   private final Report.WorkerHello hello;
   private final Consumer<Report> failureHandler;
@@ -48,6 +51,7 @@ public final class WorkerSession {
   private int quarantineTickCount;
   private int cutQuarantineTickCount = SETTLING_TICKS;
   private int impairedTickCount;
+  private int slowTickCount;
   private int heartbeatAgeTickCount;
   private long failedPreparationNanos = Long.MIN_VALUE;
   private Report.Heartbeat heartbeat =
@@ -106,7 +110,7 @@ public final class WorkerSession {
    * remain.
    */
   public boolean isPreferred() {
-    return isResponsive && !isDraining && !isQuarantined() && !isImpaired();
+    return isResponsive && !isDraining && !isQuarantined() && !isImpaired() && !isSlow();
   }
 
   public boolean isDraining() {
@@ -231,6 +235,7 @@ public final class WorkerSession {
     responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
     impairedTickCount = Math.max(0, impairedTickCount - 1);
+    slowTickCount = Math.max(0, slowTickCount - 1);
     heartbeatAgeTickCount++;
     if (isLeaving()) leavingTickCount++;
     silentTickCount++;
@@ -279,6 +284,25 @@ public final class WorkerSession {
     return impairedTickCount > 0;
   }
 
+  /** Returns whether a {@link SlowWorkerCheck} has marked the worker. */
+  public boolean isSlow() {
+    return slowTickCount > 0;
+  }
+
+  /** Returns the remaining time of that mark. */
+  int getSlowTickCount() {
+    return slowTickCount;
+  }
+
+  void setSlowTickCount(int tickCount) {
+    slowTickCount = tickCount;
+  }
+
+  /** Returns whether the worker's own load may delay a probe. */
+  public boolean isBusy() {
+    return heartbeat.processorShare() >= BUSY_SHARE;
+  }
+
   public ClusterStatus.WorkerStatus describeStatus(int taskCount) {
     return new ClusterStatus.WorkerStatus(
         getName(),
@@ -287,6 +311,7 @@ public final class WorkerSession {
         hello.coreCount(),
         taskCount,
         isDraining,
+        isSlow(),
         heartbeat.usage());
   }
 }
