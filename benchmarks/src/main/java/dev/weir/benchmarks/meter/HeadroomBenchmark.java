@@ -73,14 +73,21 @@ final class HeadroomBenchmark extends PacedScenario {
       names = "--worker-pause",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "Each pause of a slow worker; they fill a third of its time. Default: 150ms.")
+      description = "Each pause of a slow worker. Default: 150ms.")
   Duration workerPause = Duration.ofMillis(150);
+
+  @Option(
+      names = "--worker-gap",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The mean time between those pauses. Default: twice --worker-pause.")
+  @Nullable Duration workerGap;
 
   @Option(
       names = "--broker-pause",
       paramLabel = "DURATION",
       converter = DurationConverter.class,
-      description = "The same for one broker. Default: 150ms.")
+      description = "Each pause of one broker; they fill a third of its time. Default: 150ms.")
   Duration brokerPause = Duration.ofMillis(150);
 
   @Option(
@@ -164,7 +171,10 @@ final class HeadroomBenchmark extends PacedScenario {
       cluster.waitUntil(
           JOB_NAME, job -> job.state() == JobState.RUNNING && !job.checkpoints().isEmpty());
       for (int index = 1; index <= slowWorkerCount; index++)
-        throttle.addProcess(cluster.findPid("worker-" + index), workerPause);
+        throttle.addProcess(
+            cluster.findPid("worker-" + index),
+            workerPause,
+            Objects.requireNonNullElse(workerGap, workerPause.multipliedBy(2)));
       throttle.addProcess(slowBrokerPid, brokerPause);
       Run run = new Run(cluster, workload, input, output, report);
       long silentPid = cluster.findPid("worker-" + workerCount);

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Pauses processes for a third of the time, as a host does that withholds their CPU time. */
+/** Pauses processes for a part of the time, as a host does that withholds their CPU time. */
 public final class ProcessThrottle implements AutoCloseable {
   /** Its built-in {@code kill} sends a signal without starting a process. */
   private final Process shell = new ProcessBuilder("sh").start();
@@ -18,17 +18,23 @@ public final class ProcessThrottle implements AutoCloseable {
 
   public ProcessThrottle() throws IOException {}
 
-  /** Pauses {@code pid} for {@code pause} at a time, at random intervals. */
+  /** Pauses {@code pid} for {@code pause} at a time, and for a third of the time in all. */
   public void addProcess(long pid, Duration pause) {
-    if (pause.isZero()) return;
-    SplittableRandom random = new SplittableRandom(threads.size());
-    threads.add(Thread.ofPlatform().daemon().start(() -> repeatPauses(pid, pause, random)));
+    addProcess(pid, pause, pause.multipliedBy(2));
   }
 
-  private void repeatPauses(long pid, Duration pause, SplittableRandom random) {
+  /** Pauses {@code pid} for {@code pause}, after random gaps with a mean of {@code meanGap}. */
+  void addProcess(long pid, Duration pause, Duration meanGap) {
+    if (pause.isZero()) return;
+    SplittableRandom random = new SplittableRandom(threads.size());
+    threads.add(
+        Thread.ofPlatform().daemon().start(() -> repeatPauses(pid, pause, meanGap, random)));
+  }
+
+  private void repeatPauses(long pid, Duration pause, Duration meanGap, SplittableRandom random) {
     try {
       while (true) {
-        Thread.sleep(random.nextLong(pause.toMillis(), 3 * pause.toMillis()));
+        Thread.sleep(random.nextLong(meanGap.toMillis() / 2, 3 * meanGap.toMillis() / 2 + 1));
         sendSignal("STOP", pid);
         Thread.sleep(pause);
         sendSignal("CONT", pid);
