@@ -46,6 +46,8 @@ public sealed interface Command {
    * @param origin another job's savepoint to copy, or null
    * @param trialManifest if not null, the job is running, and this is a recent checkpoint of it.
    *     The worker then only checks, and changes nothing.
+   * @param savedManifest the leader's copy of the saved manifest, or null. With it, a running job
+   *     continues although the store has lost that object.
    */
   record Prepare(
       String requestId,
@@ -55,7 +57,8 @@ public sealed interface Command {
       boolean allowsNewParameters,
       List<String> droppedNames,
       @Nullable StartPoint origin,
-      @Nullable CheckpointManifest trialManifest)
+      @Nullable CheckpointManifest trialManifest,
+      @Nullable CheckpointManifest savedManifest)
       implements Command {}
 
   /**

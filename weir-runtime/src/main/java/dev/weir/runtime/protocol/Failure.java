@@ -113,7 +113,8 @@ public record Failure(
         .anyMatch(type -> message.contains(type.getName()));
   }
 
-  private static Optional<Failure> findMissingObject(Throwable thrown) {
+  /** Returns a failure that halts the job if it recurs, if a missing object is the cause. */
+  public static Optional<Failure> findMissingObject(Throwable thrown) {
     return streamCauses(thrown)
         .filter(ObjectNotFoundException.class::isInstance)
         .findFirst()

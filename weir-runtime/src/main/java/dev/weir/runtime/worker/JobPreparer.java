@@ -131,6 +131,7 @@ final class JobPreparer {
   }
 
   private CheckpointManifest readRestorePoint(CheckpointRef ref) throws IOException {
+    if (command.savedManifest() != null) return command.savedManifest();
     CheckpointManifest manifest =
         CheckpointManifest.FORMAT.readDocument(savedObjects, ref.manifestObject());
     StartPoint origin = command.origin();

@@ -257,7 +257,11 @@ public final class Worker implements AutoCloseable {
         },
         leader::sendReport,
         thrown -> {
-          Failure failure = Failure.classifyFailure("start the job", thrown);
+          // A running job repeats its preparation, so a lost object must count towards a halt.
+          Failure failure =
+              Failure.findMissingObject(thrown)
+                  .filter(_ -> !command.isSubmission())
+                  .orElseGet(() -> Failure.classifyFailure("start the job", thrown));
           if (failure.haltCount() > 1)
             LOG.warn("{}", failure.message(), Failure.ensurePrintable(thrown));
           leader.sendReport(

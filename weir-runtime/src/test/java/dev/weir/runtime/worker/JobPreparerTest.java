@@ -460,7 +460,8 @@ final class JobPreparerTest {
             allowsNewParameters || trialManifest != null,
             List.of(),
             null,
-            trialManifest);
+            trialManifest,
+            null);
     JobCatalog catalog =
         new JobCatalog(platform.objects(), (_, arguments) -> buildPipeline(arguments));
     return new JobPreparer(platform, catalog, command, "worker").prepareJob();

@@ -109,7 +109,10 @@ public final class JobController implements AttemptListener {
   /** Whether only a new submission continues the job, even if its record asks for an attempt. */
   private boolean isSuspended;
 
-  /** Whether this term has compared the record with the output. One comparison is enough. */
+  /**
+   * Whether the record was compared with the output in this term, and no preparation has failed
+   * since.
+   */
   private boolean isOutputChecked;
 
   private boolean isSubmissionUnsaved;
@@ -528,7 +531,13 @@ public final class JobController implements AttemptListener {
                     preparation
                         .findFailure()
                         .filter(_ -> isActive())
-                        .ifPresent(this::handleFailure));
+                        .ifPresent(this::handleFailedPreparation));
+  }
+
+  /** A copy of the job that has continued the output may have deleted the objects of this one. */
+  private void handleFailedPreparation(Failure failure) {
+    isOutputChecked = false;
+    handleFailure(failure);
   }
 
   void restartJob(String cause, boolean isPlanned, Duration delay) {

@@ -142,7 +142,12 @@ public final class Preparation {
             target.allowsNewParameters(),
             target.droppedNames(),
             target.startPoint(),
-            trialManifest));
+            trialManifest,
+            isSubmission
+                ? null
+                : job.manifests()
+                    .findManifest(job.getRecord().checkpoints().saved())
+                    .orElse(null)));
   }
 
   String describeWait() {
