@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -117,6 +118,16 @@ final class CountingCluster implements AutoCloseable {
   /** Adds a partition, whose numbers become readable during {@code duration}. */
   void addNumbers(long start, long end, Duration duration) {
     source.addPartition(listEntries(start, end), duration.toNanos(), 200);
+  }
+
+  /** Adds a partition that leaves current rows in every run, so that only a merge drops runs. */
+  void addRandomKeys(int count, Duration duration) {
+    List<LogEntry<Long>> entries =
+        new SplittableRandom(count)
+            .longs(count, 0, KEY_COUNT)
+            .<LogEntry<Long>>mapToObj(LogEntry.Valid::new)
+            .toList();
+    source.addPartition(entries, duration.toNanos(), 200);
   }
 
   static List<LogEntry<Long>> listEntries(long start, long end) {

@@ -166,7 +166,7 @@ final class IncrementalVerificationTest {
                 store.invertRangeSilently(name, 0, 1);
                 damagedNames.add(name);
               });
-          run.addNumbers(KEY_COUNT, 3 * KEY_COUNT, Duration.ofSeconds(20));
+          run.addRandomKeys(3 * KEY_COUNT, Duration.ofSeconds(20));
           for (int count = 0; count < 60; count++) {
             run.createSavepoint();
             assertLatestSavepointIntact();
