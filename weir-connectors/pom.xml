@@ -86,7 +86,6 @@
     <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.weir</groupId>

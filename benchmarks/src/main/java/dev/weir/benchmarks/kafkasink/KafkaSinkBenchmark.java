@@ -17,6 +17,7 @@ import dev.weir.benchmarks.meter.ProcessThrottle;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.sink.KafkaSink;
+import dev.weir.connectors.kafka.sink.format.OutputOptions;
 import dev.weir.servers.ServerProcess;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -120,7 +121,7 @@ public final class KafkaSinkBenchmark {
     location = KafkaLocation.parseLocation("kafka://" + brokers.getBootstrapServers() + "/output");
     sink =
         new KafkaSink(
-            location,
+            new OutputOptions(location.toString()),
             KafkaClientConfig.EMPTY,
             new JobArguments(
                 Map.of(

@@ -1,9 +1,7 @@
 package dev.weir.systemtests.fault;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.api.Job;
 import dev.weir.cli.chaos.OutputKind;
 import dev.weir.cli.chaos.cluster.Node;
 import dev.weir.cli.http.ApiTokens;
@@ -32,8 +30,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** A bad record, frame or request affects nothing but its own job or connection. */
@@ -48,7 +44,11 @@ class BadInputTest extends FaultTest {
     Files.writeString(input.resolve("1.csv"), "account,cents\n3,5\n4,5\n5,-1\n6,5\n");
     String output = OutputKind.DIRECTORY.getLocation(cluster, "poison");
     fixture.runClientCommand(
-        "submit", "poison", "--jar=" + writePoisonJar(), "--input=" + input, "--output=" + output);
+        "submit",
+        "poison",
+        "--jar=" + fixture.writeJobJar(PoisonJob.class),
+        "--input=" + input,
+        "--output=" + output);
     healthyJob.generateLoad();
 
     JobStatus poisoned = fixture.waitForJob("poison", job -> !job.state().isActive());
@@ -125,20 +125,6 @@ class BadInputTest extends FaultTest {
 
   private List<Long> listPids() {
     return cluster.listNodes().stream().map(node -> node.process().getPid()).toList();
-  }
-
-  private Path writePoisonJar() throws IOException {
-    Path jarFile = cluster.getDirectory().resolve("poison.jar");
-    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile))) {
-      jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
-      jar.write(PoisonJob.class.getName().getBytes(UTF_8));
-      for (Class<?> type : PoisonJob.class.getNestMembers()) {
-        String name = type.getName().replace('.', '/') + ".class";
-        jar.putNextEntry(new JarEntry(name));
-        Files.copy(Path.of("target", "test-classes", name), jar);
-      }
-    }
-    return jarFile;
   }
 
   private static void sendFrameAndWaitForClose(NettyTransport transport, Node node, byte[] frame)

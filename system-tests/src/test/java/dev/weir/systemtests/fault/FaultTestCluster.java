@@ -2,6 +2,7 @@ package dev.weir.systemtests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.Job;
 import dev.weir.cli.chaos.OutputKind;
 import dev.weir.cli.chaos.cluster.ChaosCluster;
 import dev.weir.cli.chaos.cluster.ChaosCluster.CommandResult;
@@ -21,6 +22,8 @@ import dev.weir.tools.load.RecordEncoding;
 import dev.weir.tools.load.Schedule;
 import dev.weir.tools.load.Workload;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.apache.kafka.clients.admin.Admin;
 
 /** A small {@link ChaosCluster} that the tests of one class share. Each test has its own jobs. */
@@ -91,6 +96,20 @@ final class FaultTestCluster implements AutoCloseable {
   /** Starts every node and server that is not running. */
   void startProcesses() throws IOException {
     ServerProcess.startAll(cluster.listProcesses());
+  }
+
+  Path writeJobJar(Class<? extends Job> jobClass) throws IOException {
+    Path jarFile = cluster.getDirectory().resolve(jobClass.getSimpleName() + ".jar");
+    try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile))) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Job.class.getName()));
+      jar.write(jobClass.getName().getBytes(StandardCharsets.UTF_8));
+      for (Class<?> type : jobClass.getNestMembers()) {
+        String name = type.getName().replace('.', '/') + ".class";
+        jar.putNextEntry(new JarEntry(name));
+        Files.copy(Path.of("target", "test-classes", name), jar);
+      }
+    }
+    return jarFile;
   }
 
   Admin connectAdmin() throws IOException {

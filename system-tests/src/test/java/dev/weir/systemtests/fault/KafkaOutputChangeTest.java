@@ -26,6 +26,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A Kafka output changes while its job is stopped. */
 class KafkaOutputChangeTest extends FaultTest {
@@ -109,6 +111,20 @@ class KafkaOutputChangeTest extends FaultTest {
         submitSuccessor(job, "partial", origin),
         "has committed rows after checkpoint " + last.checkpoint());
     assertThat(submitSuccessor(job, "partial", origin, "--ignore-old-output").exitCode()).isZero();
+  }
+
+  @ParameterizedTest(name = "writer={0}, hasTwoSinks={1}")
+  @CsvSource({"direct,false", "producer,true"})
+  void keepsTopicsPartitionsAndSchemasThroughKillAndUpgrade(String writer, boolean hasTwoSinks)
+      throws Exception {
+    try (BalanceRun run = new BalanceRun(fixture, writer, hasTwoSinks)) {
+      run.submitJob();
+      run.killBetweenSaveAndPublication();
+      run.verifyOutput();
+      run.assertChangesRefused();
+      run.addNullableColumn();
+      run.verifyOutput();
+    }
   }
 
   private CommandResult submitSuccessor(MeterJob job, String name, String origin, String... flags)

@@ -4,6 +4,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.Sinks;
 import java.util.List;
+import java.util.Map;
 
 /** One sink of a job with its streams. {@code name} identifies its position in the job's record. */
 public record NamedSink(String name, Sink sink, List<OutputSchema<?>> streams) {
@@ -17,6 +18,11 @@ public record NamedSink(String name, Sink sink, List<OutputSchema<?>> streams) {
 
   public String getOwnerId(String jobId) {
     return formatOwnerId(jobId, name);
+  }
+
+  /** Returns this with the result of {@link Sink#withBindings}. */
+  public NamedSink withBindings(Map<String, String> bindings) {
+    return new NamedSink(name, sink.withBindings(streams, bindings), streams);
   }
 
   /** Returns the names of {@link #streams}, sorted. */

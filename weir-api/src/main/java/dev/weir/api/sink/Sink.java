@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 
 /**
  * An output that exposes each checkpoint in one atomic step.
@@ -35,6 +36,39 @@ public interface Sink {
   default void checkSavedStreams(
       List<OutputSchema<?>> streams, Map<String, List<String>> savedUpsertKeys)
       throws IOException {}
+
+  /**
+   * Returns, by stream, a text with what all processes and every replay must agree on, such as a
+   * topic or a schema id. It is called at each submission, before {@link #prepareStreams}, and the
+   * result is saved with every checkpoint. It should ask no server about an unchanged stream.
+   *
+   * @param savedBindings those of the streams of which this sink may have rows, and an empty text
+   *     for each of them that has no binding
+   * @param isTrial whether only to check, and to change nothing; the result is then ignored
+   * @throws dev.weir.api.ConfigurationException if a stream cannot continue its saved binding
+   */
+  default Map<String, String> bindStreams(
+      List<OutputSchema<?>> streams, Map<String, String> savedBindings, boolean isTrial)
+      throws IOException {
+    return Map.of();
+  }
+
+  /**
+   * Returns the sink through which the engine stages and publishes rows. It does not block.
+   *
+   * @param bindings the results of {@link #bindStreams}, also those of the job's other sinks
+   */
+  default Sink withBindings(List<OutputSchema<?>> streams, Map<String, String> bindings) {
+    return this;
+  }
+
+  /**
+   * Returns the function that gives a row its shard, from its first key column alone, or empty to
+   * leave that to the engine. One thread uses the function. This method does not block.
+   */
+  default <T> Optional<ToIntFunction<T>> createPartitioner(OutputSchema<T> stream, int shardCount) {
+    return Optional.empty();
+  }
 
   /**
    * Returns whether the sink applies {@link RowFormat#nullFlags} and {@link RowFormat#deleteFlag}.

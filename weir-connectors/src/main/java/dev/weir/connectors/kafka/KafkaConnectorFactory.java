@@ -7,6 +7,7 @@ import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.Source;
 import dev.weir.connectors.kafka.follow.FollowingSource;
 import dev.weir.connectors.kafka.sink.KafkaSink;
+import dev.weir.connectors.kafka.sink.format.OutputOptions;
 import dev.weir.connectors.kafka.source.InputOptions;
 import dev.weir.connectors.kafka.source.KafkaSource;
 import dev.weir.connectors.kafka.source.KafkaTableSource;
@@ -45,8 +46,6 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
   @Override
   public Sink createSink(String location, JobArguments arguments) {
     return new KafkaSink(
-        KafkaLocation.parseLocation(location),
-        KafkaClientConfig.createForOutput(arguments),
-        arguments);
+        new OutputOptions(location), KafkaClientConfig.createForOutput(arguments), arguments);
   }
 }

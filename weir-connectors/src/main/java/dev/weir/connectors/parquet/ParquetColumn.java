@@ -71,13 +71,13 @@ public record ParquetColumn(
       case Column.OfDouble<ColumnValues> doubles -> doubles.getter().applyAsDouble(row);
       case Column.OfBoolean<ColumnValues> booleans -> booleans.getter().test(row);
       case Column.OfString<ColumnValues> strings ->
-          ParquetValues.parseText(strings, strings.getter().apply(row));
+          ParquetValues.CONVERTER.parseText(strings, strings.getter().apply(row));
     };
   }
 
   private long readLong(Column.OfLong<ColumnValues> longs, ColumnValues row) {
     long value = longs.getter().applyAsLong(row);
-    return isEpochMillis ? ParquetValues.convertMillis(longs, value) : value;
+    return isEpochMillis ? ParquetValues.CONVERTER.convertMillis(longs, value) : value;
   }
 
   PrimitiveType createType() {
@@ -142,7 +142,7 @@ public record ParquetColumn(
       if (!text.equals(lastText)) {
         lastText = text;
         lastValue =
-            switch (ParquetValues.parseText(column, text)) {
+            switch (ParquetValues.CONVERTER.parseText(column, text)) {
               case String string -> Binary.fromConstantByteArray(string.getBytes(UTF_8));
               case UUID uuid -> encodeUuid(uuid);
               case Object number -> number;

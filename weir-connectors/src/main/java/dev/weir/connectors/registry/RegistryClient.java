@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking requests to a registry's REST API. It takes the client properties that Confluent's
- * client takes. No message quotes a property's value or a response, which may echo credentials.
+ * client takes. No message quotes a property's value or a response, which may echo credentials,
+ * except for the registry's reason to refuse a schema.
  */
 final class RegistryClient implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -69,7 +70,7 @@ final class RegistryClient implements AutoCloseable {
 
   /** Asks for any schema. That it is missing or forbidden says nothing about the job's schemas. */
   void checkReachable() throws IOException {
-    int status = sendRequest(createRequest("/schemas/ids/1")).statusCode();
+    int status = sendRequest(createRequest("/schemas/ids/1").build()).statusCode();
     if (status != 403 && status != 404) checkStatus(status);
   }
 
@@ -103,15 +104,44 @@ final class RegistryClient implements AutoCloseable {
     }
   }
 
-  private static String encodeSubject(String subject) {
+  static String encodeSubject(String subject) {
     return URLEncoder.encode(subject, UTF_8).replace("+", "%20");
   }
 
-  private HttpRequest createRequest(String path) {
+  /** Returns empty for the status 404. */
+  Optional<JsonNode> findDocument(String path) throws IOException {
+    return readDocument(sendRequest(createRequest(path).build()));
+  }
+
+  /**
+   * Returns empty for the status 404.
+   *
+   * @throws SchemaRefusedException if the registry finds the schema invalid or incompatible
+   */
+  Optional<JsonNode> postSchema(String path, String schemaType, String schema) throws IOException {
+    byte[] body = JSON.writeValueAsBytes(Map.of("schemaType", schemaType, "schema", schema));
+    HttpResponse<byte[]> response =
+        sendRequest(
+            createRequest(path)
+                .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                .build());
+    if (response.statusCode() == 409 || response.statusCode() == 422)
+      throw new SchemaRefusedException(parseBody(response).path("message").asText());
+    return readDocument(response);
+  }
+
+  private static Optional<JsonNode> readDocument(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() == 404) return Optional.empty();
+    checkStatus(response.statusCode());
+    return Optional.of(parseBody(response));
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url.toString().replaceFirst("/$", "") + path));
     if (authorization != null) request.header("Authorization", authorization);
-    return request.build();
+    return request;
   }
 
   private static void checkStatus(int status) throws IOException {
@@ -119,8 +149,12 @@ final class RegistryClient implements AutoCloseable {
   }
 
   private JsonNode fetchDocument(String path) throws IOException {
-    HttpResponse<byte[]> response = sendRequest(createRequest(path));
+    HttpResponse<byte[]> response = sendRequest(createRequest(path).build());
     checkStatus(response.statusCode());
+    return parseBody(response);
+  }
+
+  private static JsonNode parseBody(HttpResponse<byte[]> response) throws IOException {
     try {
       return JSON.readTree(response.body());
     } catch (IOException _) {

@@ -27,6 +27,11 @@ public record SchemaId(int number, @Nullable UUID guid) {
     return Math.max(0, ByteBuffer.wrap(bytes).getInt(offset + 1));
   }
 
+  /** Returns the prefix of a key or value whose schema has the id {@code number}. */
+  public static byte[] createPrefix(int number) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).put(NUMBER_MAGIC).putInt(number).array();
+  }
+
   /** Reads an id from the start of a header, key or value. Only a header can have a GUID. */
   static SchemaId readId(ByteBuffer buffer, boolean isHeader) throws InvalidRecordException {
     int start = buffer.position();

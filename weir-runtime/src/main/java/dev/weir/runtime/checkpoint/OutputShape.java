@@ -3,6 +3,7 @@ package dev.weir.runtime.checkpoint;
 import dev.weir.api.sink.Sinks;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  *     sink
  * @param scannedStreams the streams that get the rows of {@link
  *     dev.weir.api.KeyedFunction#processSavedKey}; null for all
+ * @param bindings by stream, the results of {@link dev.weir.api.sink.Sink#bindStreams}
  */
 public record OutputShape(
     List<SinkShape> sinks,
     long maxBacklog,
     long maxCombinedRows,
     int minUpsertShardCount,
-    @Nullable List<String> scannedStreams) {
+    @Nullable List<String> scannedStreams,
+    Map<String, String> bindings) {
+  public OutputShape {
+    bindings = Objects.requireNonNullElse(bindings, Map.of());
+  }
+
   /**
    * {@code location} has no secrets, and the lists are sorted.
    *
@@ -48,7 +55,8 @@ public record OutputShape(
         Sinks.DEFAULT_MAX_BACKLOG,
         Sinks.DEFAULT_MAX_COMBINED_ROWS,
         1,
-        null);
+        null,
+        Map.of());
   }
 
   /**
@@ -85,6 +93,12 @@ public record OutputShape(
   }
 
   public OutputShape withScannedStreams(@Nullable List<String> streams) {
-    return new OutputShape(sinks, maxBacklog, maxCombinedRows, minUpsertShardCount, streams);
+    return new OutputShape(
+        sinks, maxBacklog, maxCombinedRows, minUpsertShardCount, streams, bindings);
+  }
+
+  public OutputShape withBindings(Map<String, String> newBindings) {
+    return new OutputShape(
+        sinks, maxBacklog, maxCombinedRows, minUpsertShardCount, scannedStreams, newBindings);
   }
 }

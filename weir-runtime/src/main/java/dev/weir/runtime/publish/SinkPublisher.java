@@ -106,7 +106,7 @@ final class SinkPublisher implements SessionContext {
     this.platform = platform;
     this.deployment = deployment;
     this.output = output;
-    sink = output.sink();
+    sink = output.withBindings(deployment.shape().getOutput().bindings()).sink();
     this.converter = converter;
     this.stagedOutput = stagedOutput;
     this.staleWrites = staleWrites;

@@ -7,6 +7,7 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OutputShape;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,7 +56,7 @@ public final class SinkUpgrade {
   /**
    * Returns whether {@code stream} went to another sink in the checkpoint, or {@code sink} is new.
    */
-  private boolean isMoved(NamedSink sink, String stream) {
+  public boolean isMoved(NamedSink sink, String stream) {
     if (saved == null) return false;
     OutputShape output = saved.getOutput();
     return output
@@ -133,7 +134,8 @@ public final class SinkUpgrade {
         graph.sinks().maxBacklog(),
         graph.sinks().maxCombinedRows(),
         Math.min(parallelism, MAX_UPSERT_SHARD_COUNT),
-        selectScannedStreams(hasPendingKeys));
+        selectScannedStreams(hasPendingKeys),
+        Map.of());
   }
 
   /** Refuses the return of an upsert stream from another sink to {@code sink}. */

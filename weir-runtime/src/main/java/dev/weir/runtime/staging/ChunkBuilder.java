@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the rows of one stream and checkpoint into chunks. A row's shard follows from the hash
- * that the shuffle uses, so a task that is keyed by the same value writes to few shards.
+ * that the shuffle uses, so a task that is keyed by the same value writes to few shards, unless the
+ * sink has its own partitioner.
  */
 final class ChunkBuilder<T> {
   private static final int MIN_CHUNK_BYTES = 256 << 10;
@@ -42,6 +43,7 @@ final class ChunkBuilder<T> {
   /** The index of {@link #shardColumn} if it is an integer of {@link ColumnValues}, or -1. */
   private final int shardValueIndex;
 
+  private final EncoderFactory.@Nullable Partitioner<T> partitioner;
   private final int taskShard;
   private final @Nullable ChunkEncoder<T>[] encoders;
   private final int[] rowCounts;
@@ -71,6 +73,8 @@ final class ChunkBuilder<T> {
         schema.keyColumns().isEmpty() || shardCount == 1 ? null : schema.keyColumns().getFirst();
     shardValueIndex =
         shardColumn instanceof Column.OfLong ? ColumnValues.findIndex(shardColumn) : -1;
+    partitioner =
+        shardColumn == null ? null : encoderFactory.createPartitioner(schema).orElse(null);
     encoders = (ChunkEncoder<T>[]) new ChunkEncoder<?>[shardCount];
     rowCounts = new int[shardCount];
     bufferSizes = new int[shardCount];
@@ -148,7 +152,10 @@ final class ChunkBuilder<T> {
         shardValueIndex < 0
             ? hashValue(column, row)
             : KeyGroups.hashLongKey(((ColumnValues) row).numbers[shardValueIndex]);
-    return KeyGroups.getOwnerIndex(hash, encoders.length);
+    if (partitioner == null) return KeyGroups.getOwnerIndex(hash, encoders.length);
+    int splitCount = partitioner.splitCount();
+    return partitioner.function().applyAsInt(row) * splitCount
+        + KeyGroups.getOwnerIndex(hash, splitCount);
   }
 
   private long hashValue(Column<T> column, T row) {

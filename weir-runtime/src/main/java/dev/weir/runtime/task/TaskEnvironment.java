@@ -27,7 +27,7 @@ public record TaskEnvironment(
     TaskListener listener) {
   StagingContext createStagingContext() {
     return new StagingContext(
-        EncoderFactory.createFactory(plan.getGraph().sinks(), shape.getOutput()),
+        EncoderFactory.createFactory(plan.getGraph(), shape),
         shape.computeStagedShardCounts(),
         layout.placement().getParallelism(),
         layout.firstCheckpoint(),

@@ -212,11 +212,18 @@ final class JobPreparer {
       MessageCodec.checkPart("The function " + function.getKey(), function.getValue());
     StartPoint origin = command.origin();
     sinks.checkOutputs(objects);
-    if (isTrial()) return Objects.requireNonNull(savedRef);
+    if (isTrial()) {
+      var _ = sinks.bindStreams(/* isTrial= */ true);
+      return Objects.requireNonNull(savedRef);
+    }
 
     if (origin != null && origin.continuesOutput())
       OldOutputCheck.checkOutputs(catalog, savedObjects, Objects.requireNonNull(saved));
 
+    Map<String, String> bindings =
+        command.isSubmission()
+            ? sinks.bindStreams(/* isTrial= */ false)
+            : Objects.requireNonNull(restorePoint).shape().getOutput().bindings();
     Map<String, Integer> shardCounts =
         command.isSubmission()
             ? sinks.prepareStreams()
@@ -227,7 +234,9 @@ final class JobPreparer {
             command.job().id(),
             checkpoint,
             savedRef == null ? null : savedRef.checkpointId(),
-            plan.shape().withShardCounts(shardCounts),
+            plan.shape()
+                .withShardCounts(shardCounts)
+                .withOutput(plan.shape().getOutput().withBindings(bindings)),
             plan.sources(),
             origin == null ? plan.operators() : copyState(plan.operators(), origin),
             List.of(),

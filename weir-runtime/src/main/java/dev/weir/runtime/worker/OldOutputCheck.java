@@ -159,6 +159,7 @@ final class OldOutputCheck {
           SinkNames.listSinks(job.plan().getGraph(), manifest.shape().getOutput()).stream()
               .filter(sink -> sink.name().equals(savedSink.name()))
               .findFirst()
+              .map(sink -> sink.withBindings(manifest.shape().getOutput().bindings()))
               .orElse(null);
       if (output == null) return;
       location = output.sink().describeLocation();

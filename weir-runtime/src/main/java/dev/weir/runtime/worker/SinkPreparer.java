@@ -132,6 +132,26 @@ final class SinkPreparer {
               .formatted(sink.name(), previous, location));
   }
 
+  /** Returns the streams' bindings. Those of removed streams are kept, in case a stream returns. */
+  Map<String, String> bindStreams(boolean isTrial) throws IOException {
+    Map<String, String> savedBindings = new TreeMap<>();
+    if (saved != null) {
+      saved.shardCounts().keySet().forEach(stream -> savedBindings.put(stream, ""));
+      savedBindings.putAll(saved.getOutput().bindings());
+    }
+    Map<String, String> bindings = new TreeMap<>(savedBindings);
+    for (NamedSink sink : upgrade.getSinks()) {
+      Map<String, String> sinkBindings = new TreeMap<>(savedBindings);
+      sinkBindings.keySet().retainAll(sink.listStreamNames());
+      sinkBindings.keySet().removeIf(stream -> upgrade.isMoved(sink, stream));
+      bindings.keySet().removeAll(Set.copyOf(sink.listStreamNames()));
+      bindings.putAll(
+          caller.callServer(() -> sink.sink().bindStreams(sink.streams(), sinkBindings, isTrial)));
+    }
+    bindings.values().removeIf(String::isEmpty);
+    return bindings;
+  }
+
   /** Returns the shard counts. Those of removed streams are kept, in case a stream returns. */
   Map<String, Integer> prepareStreams() throws IOException {
     Map<String, Integer> shardCounts =

@@ -20,7 +20,8 @@ final class CheckpointLogTest {
             10_000,
             1,
             1,
-            null);
+            null,
+            Map.of());
     JobShape shape =
         new JobShape(
             "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, output);

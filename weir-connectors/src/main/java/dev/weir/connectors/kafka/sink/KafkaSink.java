@@ -11,13 +11,12 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.ProbeSize;
-import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.KafkaClientConfig;
-import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
+import dev.weir.connectors.kafka.sink.client.NamedTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -27,6 +26,9 @@ import dev.weir.connectors.kafka.sink.client.TopicSync;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
+import dev.weir.connectors.kafka.sink.format.OutputOptions;
+import dev.weir.connectors.kafka.sink.format.StreamBinding;
+import dev.weir.connectors.kafka.sink.format.StreamOptions;
 import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
 import dev.weir.connectors.kafka.sink.inspection.OutputState;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
@@ -39,6 +41,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,28 +49,86 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes each stream to the topic {@code PREFIX.<stream>} and commit records to {@code
- * PREFIX.commits}, in one transaction for each checkpoint. A shard is a partition. Thread-safe.
+ * Publishes each stream to its topic, by default {@code PREFIX.<stream>}, and commit records to
+ * {@code PREFIX.commits}, in one transaction for each checkpoint. A shard is a partition.
+ * Thread-safe.
  */
 public final class KafkaSink implements Sink {
   private static final AtomicBoolean IS_WARMED_UP = new AtomicBoolean();
 
   private final SinkSettings settings;
-  private final BatchSizeLimit sizeLimit = new BatchSizeLimit();
-  private final ProducerTimeoutFactor timeoutFactor = new ProducerTimeoutFactor();
-  private final TransactionTimeoutGuard timeoutGuard = new TransactionTimeoutGuard();
+  private final OutputOptions options;
+  private final BatchSizeLimit sizeLimit;
+  private final ProducerTimeoutFactor timeoutFactor;
+  private final TransactionTimeoutGuard timeoutGuard;
+
+  /** By stream, without those that have the defaults; null before {@link #withBindings}. */
+  private final @Nullable Map<String, StreamBinding> bindings;
 
   /** Reads the sink's flags from {@code arguments}. It opens no connection. */
-  public KafkaSink(KafkaLocation location, KafkaClientConfig config, JobArguments arguments) {
-    settings = SinkSettings.parseSettings(location, config, arguments);
+  public KafkaSink(OutputOptions options, KafkaClientConfig config, JobArguments arguments) {
+    this.options = options;
+    settings =
+        SinkSettings.parseSettings(options.getLocation(), config, arguments)
+            .withNamedTopics(options.listNamedTopics());
+    sizeLimit = new BatchSizeLimit();
+    timeoutFactor = new ProducerTimeoutFactor();
+    timeoutGuard = new TransactionTimeoutGuard();
+    bindings = null;
+  }
+
+  private KafkaSink(KafkaSink sink, Map<String, StreamBinding> bindings) {
+    this.bindings = bindings;
+    Map<String, NamedTopic> topicsByStream = new HashMap<>();
+    bindings.forEach(
+        (stream, binding) ->
+            binding.findTopic().ifPresent(topic -> topicsByStream.put(stream, topic)));
+    settings = sink.settings.withNamedTopics(topicsByStream);
+    options = sink.options;
+    sizeLimit = sink.sizeLimit;
+    timeoutFactor = sink.timeoutFactor;
+    timeoutGuard = sink.timeoutGuard;
+  }
+
+  @Override
+  public Map<String, String> bindStreams(
+      List<OutputSchema<?>> streams, Map<String, String> savedBindings, boolean isTrial)
+      throws IOException {
+    return new StreamBinder(options, settings).bindStreams(streams, savedBindings, isTrial);
+  }
+
+  @Override
+  public Sink withBindings(List<OutputSchema<?>> streams, Map<String, String> texts) {
+    Map<String, StreamBinding> parsed = new HashMap<>();
+    for (OutputSchema<?> stream : streams) {
+      String text = texts.get(stream.name());
+      if (text != null) parsed.put(stream.name(), StreamBinding.parseBinding(text));
+    }
+    return new KafkaSink(this, parsed);
+  }
+
+  @Override
+  public <T> Optional<ToIntFunction<T>> createPartitioner(OutputSchema<T> stream, int shardCount) {
+    return getBinding(stream).options().createPartitioner(stream, shardCount);
+  }
+
+  private StreamBinding getBinding(OutputSchema<?> stream) {
+    if (bindings != null) return bindings.getOrDefault(stream.name(), StreamBinding.DEFAULT);
+    if (options.getStreamOptions(stream.name()).equals(StreamOptions.DEFAULT))
+      return StreamBinding.DEFAULT;
+    throw new JobHaltedException(
+        "The stream %s has options in %s, so a sink that wraps that output must forward bindStreams, withBindings and createPartitioner"
+            .formatted(stream.name(), describeLocation()));
   }
 
   @Override
@@ -84,7 +145,7 @@ public final class KafkaSink implements Sink {
   public Map<String, Integer> prepareStreams(List<OutputSchema<?>> streams, int parallelism)
       throws IOException {
     try (RetryingClient client = createClient()) {
-      OutputTopics outputTopics = new OutputTopics(settings.location(), client);
+      OutputTopics outputTopics = new OutputTopics(settings, client);
       MetadataResponse cluster = client.fetchMetadata(List.of());
       ServerRequirements.checkServer(settings, client, cluster);
       int brokerCount = cluster.brokers().size();
@@ -107,7 +168,7 @@ public final class KafkaSink implements Sink {
   @Override
   public Optional<CommitRecord> readLastCommit() throws IOException {
     try (RetryingClient client = createClient()) {
-      if (!new OutputTopics(settings.location(), client)
+      if (!new OutputTopics(settings, client)
           .findMissingTopics(List.of(OutputTopics.COMMITS))
           .isEmpty()) {
         return Optional.empty();
@@ -127,8 +188,7 @@ public final class KafkaSink implements Sink {
     if (lastCommit.filter(commit -> commit.jobId().equals(jobId)).isEmpty()) return lastCommit;
     try (RetryingClient client = createClient()) {
       Map<String, OutputTopic> topics =
-          new OutputTopics(settings.location(), client)
-              .describeTopics(streams, JobHaltedException::new);
+          new OutputTopics(settings, client).describeTopics(streams, JobHaltedException::new);
       var _ =
           new TransactionRecovery(client, settings, OutputTopic.listPartitions(topics.values()))
               .settleTransactions();
@@ -136,7 +196,10 @@ public final class KafkaSink implements Sink {
       SinkSettings current = new TopicSync(settings, client, streams).readSyncMode();
       OutputState state =
           new OutputInspector(
-                  client, new CommitLog(client, settings.getCommitsTopicName()), rowPartitions)
+                  client,
+                  new CommitLog(client, settings.getCommitsTopicName()),
+                  rowPartitions,
+                  settings.collectStartOffsets())
               .readState(
                   jobId, current, new RowLossDetector(client, rowPartitions, current.isSynced()));
       state.checkComplete();
@@ -154,8 +217,7 @@ public final class KafkaSink implements Sink {
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
     try (RetryingClient client = createClient()) {
       Map<String, OutputTopic> topics =
-          new OutputTopics(settings.location(), client)
-              .describeTopics(streams, JobHaltedException::new);
+          new OutputTopics(settings, client).describeTopics(streams, JobHaltedException::new);
       List<TopicPartition> partitions = OutputTopic.listPartitions(topics.values());
       new CommittedRecordReader(client).readLogEnds(partitions);
       checkBrokerLinks(client, partitions);
@@ -189,12 +251,13 @@ public final class KafkaSink implements Sink {
 
   @Override
   public <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint) {
-    return TypedRowWriter.createEncoder(stream, checkpoint);
+    return getBinding(stream).createRecordFormat().createEncoder(stream, checkpoint);
   }
 
   @Override
   public boolean acceptsAllValues() {
-    return true;
+    return bindings == null
+        || bindings.values().stream().allMatch(binding -> binding.schema() == null);
   }
 
   @Override
@@ -241,11 +304,12 @@ public final class KafkaSink implements Sink {
    * Refuses foreign rows at submission. It fences nobody, so it decides only if the commit log is
    * still empty after rows were seen; a session checks the other cases.
    */
-  private static void checkNoRowsWithoutCommit(CommitLog commitLog, Collection<OutputTopic> topics)
+  private void checkNoRowsWithoutCommit(CommitLog commitLog, Collection<OutputTopic> topics)
       throws IOException {
     if (commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) > 0) return;
     Optional<TopicPartition> partitionWithRows =
-        commitLog.findPartitionWithRows(OutputTopic.listPartitions(topics));
+        commitLog.findPartitionWithRows(
+            settings.selectPrefixPartitions(OutputTopic.listPartitions(topics)));
     if (partitionWithRows.isPresent()
         && commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED) == 0) {
       throw new ConfigurationException(

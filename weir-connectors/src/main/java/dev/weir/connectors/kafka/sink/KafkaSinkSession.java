@@ -105,13 +105,14 @@ final class KafkaSinkSession implements SinkSession {
     List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topicsByStream);
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
     lossDetector = new RowLossDetector(client, rowPartitions, settings.isSynced());
-    inspector = new OutputInspector(client, commitLog, rowPartitions);
+    inspector =
+        new OutputInspector(client, commitLog, rowPartitions, settings.collectStartOffsets());
     state = inspector.readState(context.getJobId(), settings, lossDetector);
     lastCommitAtOpening = state.lastCommit().map(CommitEntry::commit);
     if (lastCommitAtOpening.isPresent()) {
       checkNotReplaced(lastCommitAtOpening.get());
     } else if (!state.hasAbortedCommit()) {
-      checkNoRows(rowPartitions);
+      checkNoRows(settings.selectPrefixPartitions(rowPartitions));
     }
   }
 
@@ -127,7 +128,7 @@ final class KafkaSinkSession implements SinkSession {
     TransactionalWriter writer = null;
     try {
       Map<String, OutputTopic> topics =
-          new OutputTopics(flags.location(), client)
+          new OutputTopics(flags, client)
               .describeTopics(context.getStreams(), JobHaltedException::new);
       SinkSettings settings =
           new TopicSync(flags, client, context.getStreams()).enableSync(JobHaltedException::new);

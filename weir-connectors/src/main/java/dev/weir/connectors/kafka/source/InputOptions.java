@@ -112,14 +112,14 @@ public final class InputOptions {
         "Invalid option %s of %s: %s".formatted(name, location, cause));
   }
 
-  static String checkChoice(String text, List<String> choices) {
+  public static String checkChoice(String text, List<String> choices) {
     if (!choices.contains(text)) {
       throw new IllegalArgumentException("expected " + String.join(" or ", choices));
     }
     return text;
   }
 
-  static URI parseRegistryUrl(String text) {
+  public static URI parseRegistryUrl(String text) {
     try {
       if (text.matches("https?://[^@?#,]+")) return new URI(text).parseServerAuthority();
     } catch (URISyntaxException _) {
@@ -180,7 +180,7 @@ public final class InputOptions {
   }
 
   /** A plus sign stands for itself, as in the offset of a time. */
-  private static String decodeValue(String text) {
+  public static String decodeValue(String text) {
     try {
       return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
     } catch (IllegalArgumentException _) {

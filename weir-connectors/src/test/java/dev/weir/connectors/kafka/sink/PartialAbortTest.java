@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
@@ -15,6 +16,11 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
+import dev.weir.connectors.kafka.KafkaConnectorFactory;
+import dev.weir.connectors.kafka.sink.format.KeyFormat;
+import dev.weir.connectors.kafka.sink.format.StreamBinding;
+import dev.weir.connectors.kafka.sink.format.StreamOptions;
+import dev.weir.connectors.kafka.sink.format.ValueFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +90,79 @@ class PartialAbortTest extends TransactionLogFixture {
     output.assertPublished(1);
     output.publishInNewSession(2);
     output.assertPublished(1, 2);
+  }
+
+  /** The expired records of the earlier producer could have held all rows of a checkpoint. */
+  @ForBothWriters
+  void repairsFramedRowsInTopicOfEarlierProducer(String writer) throws Exception {
+    TestOutput earlier = createOutput("earlier-" + writer, writer);
+    String topic = earlier.prefix + ".rows";
+    try (KafkaProducer<String, String> producer = earlier.beginStockTransaction(earlier.prefix)) {
+      for (int index = 0; index < 3 * SHARD_ROW_COUNT; index++) {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, "key", "foreign"));
+      }
+      producer.commitTransaction();
+    }
+    deleteRecords(earlier, 0, 3 * SHARD_ROW_COUNT - 1);
+    List<TestOutput.VisibleRecord> expectedRecords = new ArrayList<>(earlier.readTopic("rows"));
+    TestOutput output = createAvroOutput("successor-" + writer, topic, writer);
+    assertThatThrownBy(() -> bindTopic(output, topic + "&partitioner=weir"))
+        .hasMessageContaining("would move to other partitions");
+
+    try (SinkSession session = output.openSession(1)) {
+      var _ = output.writeCheckpoint(session, 1, 1);
+    }
+    try (SinkSession session = createProxiedOutput(output).openSession(1)) {
+      commitWithAbortedPartitions(earlier, output.writeCheckpoint(session, 1, SHARD_COUNT), 0);
+    }
+    publishNextCheckpoint(output);
+    output.publishInNewSession(2);
+
+    TestOutput reference = createOutput("reference-" + writer, writer);
+    TestOutput faultless =
+        createAvroOutput("faultless-" + writer, reference.prefix + ".rows", writer);
+    faultless.publishInNewSession(1);
+    faultless.publishInNewSession(2);
+    expectedRecords.addAll(reference.readTopic("rows"));
+    assertThat(expectedRecords).hasSize((int) (1 + 2 * SHARD_COUNT * SHARD_ROW_COUNT));
+    assertThat(expectedRecords.getLast().value()).startsWith("\0\0\0\0\7");
+    assertThat(earlier.readTopic("rows")).isEqualTo(expectedRecords);
+    assertThatThrownBy(() -> bindTopic(reference, topic))
+        .hasMessageContaining("rows of another Weir job");
+  }
+
+  private static TestOutput createAvroOutput(String prefix, String topic, String writer)
+      throws IOException {
+    TestOutput output =
+        new TestOutput(
+            prefix, cluster.getBootstrapServers(), cluster.getBootstrapServers(), writer);
+    StreamOptions options =
+        new StreamOptions(
+            topic,
+            StreamOptions.Partitioner.MURMUR2,
+            KeyFormat.TEXT,
+            ValueFormat.CONFLUENT_AVRO,
+            null,
+            null);
+    StreamBinding binding =
+        new StreamBinding(
+            options,
+            bindTopic(output, topic).startOffsets(),
+            new StreamBinding.RegisteredSchema("", 7, List.of(), List.of(1, 1)));
+    output.bindings = Map.of("rows", binding.formatBinding());
+    output.prepareStreams();
+    return output;
+  }
+
+  private static StreamBinding bindTopic(TestOutput output, String topic) throws IOException {
+    String location =
+        "kafka://%s/%s?rows.topic=%s"
+            .formatted(cluster.getBootstrapServers(), output.prefix, topic);
+    return StreamBinding.parseBinding(
+        new KafkaConnectorFactory()
+            .createSink(location, new JobArguments(Map.of()))
+            .bindStreams(List.of(TestOutput.STREAM), Map.of(), false)
+            .get("rows"));
   }
 
   @Test

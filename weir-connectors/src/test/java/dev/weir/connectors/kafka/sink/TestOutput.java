@@ -82,6 +82,9 @@ final class TestOutput {
   /** The last checkpoint that the job may have attempted to commit, as its sessions are told. */
   long lastUncertainCheckpoint = Long.MAX_VALUE;
 
+  /** The results of {@link Sink#bindStreams} with which sinks stage and publish rows. */
+  Map<String, String> bindings = Map.of();
+
   private final String sinkServers;
   private final String readerServers;
   private Sink keptSink;
@@ -111,7 +114,8 @@ final class TestOutput {
   Sink createSink() {
     if (keptSink != null) return keptSink;
     return new KafkaConnectorFactory()
-        .createSink("kafka://" + sinkServers + "/" + prefix, new JobArguments(flags));
+        .createSink("kafka://" + sinkServers + "/" + prefix, new JobArguments(flags))
+        .withBindings(List.of(STREAM), bindings);
   }
 
   Map<String, Integer> prepareStreams() throws IOException {

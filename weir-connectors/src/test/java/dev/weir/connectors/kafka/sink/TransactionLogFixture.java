@@ -148,11 +148,14 @@ abstract class TransactionLogFixture {
   }
 
   static TestOutput createProxiedOutput(TestOutput output) {
-    return new TestOutput(
-        output.prefix,
-        proxy.getAddress(),
-        cluster.getBootstrapServers(),
-        output.flags.get("kafka-writer"));
+    TestOutput proxied =
+        new TestOutput(
+            output.prefix,
+            proxy.getAddress(),
+            cluster.getBootstrapServers(),
+            output.flags.get("kafka-writer"));
+    proxied.bindings = output.bindings;
+    return proxied;
   }
 
   static long getNextCheckpoint(SinkSession session) {

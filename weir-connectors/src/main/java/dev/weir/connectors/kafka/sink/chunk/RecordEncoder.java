@@ -3,10 +3,11 @@ package dev.weir.connectors.kafka.sink.chunk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.codec.ByteArrayOutput;
-import dev.weir.api.codec.Utf8;
 import dev.weir.api.sink.Column;
 import dev.weir.connectors.json.JsonRowEncoder;
+import dev.weir.connectors.kafka.sink.format.KeyFormat;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.kafka.common.header.Header;
@@ -15,25 +16,28 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes each row as a Kafka record: the key is the text of the first key column, the value is
- * JSON, and the header {@code checkpoint} is the checkpoint number in decimal.
+ * Encodes each row as a Kafka record: the key is the first key column, the value is the row, and
+ * the header {@code checkpoint} is the checkpoint number in decimal.
  */
 public final class RecordEncoder<T> {
   private static final String CHECKPOINT_HEADER = "checkpoint";
 
-  private final JsonRowEncoder<T> valueEncoder;
+  private final BiConsumer<T, ByteArrayOutput> valueWriter;
+  private final KeyFormat keyFormat;
   private final @Nullable Column<T> keyColumn;
   private final Column.@Nullable OfBoolean<T> tombstoneFlag;
   private final byte[] headers;
 
   RecordEncoder(
       @Nullable Column<T> keyColumn,
-      JsonRowEncoder<T> valueEncoder,
+      KeyFormat keyFormat,
+      BiConsumer<T, ByteArrayOutput> valueWriter,
       Column.@Nullable OfBoolean<T> tombstoneFlag,
       long checkpoint) {
     this.tombstoneFlag = tombstoneFlag;
     this.keyColumn = keyColumn;
-    this.valueEncoder = valueEncoder;
+    this.keyFormat = keyFormat;
+    this.valueWriter = valueWriter;
     ByteArrayOutput output = new ByteArrayOutput(32);
     Header header = new RecordHeader(CHECKPOINT_HEADER, Long.toString(checkpoint).getBytes(UTF_8));
     BatchBuilder.writeHeaders(new Header[] {header}, output);
@@ -59,7 +63,7 @@ public final class RecordEncoder<T> {
       BatchBuilder.writeField(null, output);
     } else {
       int lengthOffset = output.reserveBytes(BatchBuilder.USUAL_LENGTH_SIZE);
-      valueEncoder.writeRow(row, output);
+      valueWriter.accept(row, output);
       Varints.fillLengthPrefix(output, lengthOffset, BatchBuilder.USUAL_LENGTH_SIZE);
     }
     writeHeaders(output);
@@ -71,14 +75,11 @@ public final class RecordEncoder<T> {
   }
 
   void writeKey(T row, ByteArrayOutput output) {
-    switch (keyColumn) {
-      case Column.OfLong<T> column -> writeIntegerKey(column.getter().applyAsLong(row), output);
-      case Column.OfString<T> column -> writeText(column.getter().apply(row), output);
-      case Column.OfDouble<T> column ->
-          writeText(Double.toString(column.getter().applyAsDouble(row)), output);
-      case Column.OfBoolean<T> column ->
-          writeText(Boolean.toString(column.getter().test(row)), output);
-      case null -> BatchBuilder.writeField(null, output);
+    if (keyFormat == KeyFormat.TEXT && keyColumn instanceof Column.OfLong<T> column) {
+      writeIntegerKey(column.getter().applyAsLong(row), output);
+    } else {
+      BatchBuilder.writeField(
+          keyColumn == null ? null : keyFormat.encodeKey(keyColumn, row), output);
     }
   }
 
@@ -87,9 +88,5 @@ public final class RecordEncoder<T> {
     JsonRowEncoder.writeLong(key, output);
     output.getArray()[lengthOffset] =
         (byte) Varints.encodeVarint(output.getLength() - lengthOffset - 1, 1);
-  }
-
-  private static void writeText(String text, ByteArrayOutput output) {
-    BatchBuilder.writeField(Utf8.encodeString(text), output);
   }
 }

@@ -5,6 +5,9 @@ import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.connectors.chunk.TypedRowReader;
 import dev.weir.connectors.json.JsonRowEncoder;
+import dev.weir.connectors.kafka.sink.format.KeyFormat;
+import dev.weir.connectors.kafka.sink.format.RecordFormat;
+import dev.weir.connectors.kafka.sink.format.ValueFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +30,9 @@ final class StagedRowReader {
   private @Nullable Lz4RecordEncoder lz4Encoder;
 
   StagedRowReader(byte[] chunk) {
-    rows = new TypedRowReader(chunk);
+    RecordFormat.Chunk parsed = RecordFormat.parseChunk(chunk);
+    RecordFormat format = parsed.format();
+    rows = new TypedRowReader(parsed.typedRows());
     JsonRowEncoder<ColumnValues> valueEncoder =
         VALUE_ENCODERS.computeIfAbsent(
             rows.getSchema(), schema -> new JsonRowEncoder<>(schema.getStream()));
@@ -37,10 +42,20 @@ final class StagedRowReader {
     // A record's key is only the first key column, so a tombstone cannot identify a longer key.
     Column.OfBoolean<ColumnValues> tombstoneFlag =
         stream.keyColumns().size() == 1 ? stream.format().deleteFlag() : null;
-    encoder = new RecordEncoder<>(keyColumn, valueEncoder, tombstoneFlag, rows.getCheckpoint());
+    encoder =
+        new RecordEncoder<>(
+            keyColumn,
+            format.keyFormat(),
+            format.createFramedWriter(stream.format()).orElse(valueEncoder::writeRow),
+            tombstoneFlag,
+            rows.getCheckpoint());
     int integerKeyIndex =
-        keyColumn instanceof Column.OfLong ? ColumnValues.findIndex(keyColumn) : -1;
-    if (rows.getUncompressedByteCount() >= MIN_DIRECT_CHUNK_BYTES && !valueEncoder.hasFlags())
+        keyColumn instanceof Column.OfLong && format.keyFormat() == KeyFormat.TEXT
+            ? ColumnValues.findIndex(keyColumn)
+            : -1;
+    if (rows.getUncompressedByteCount() >= MIN_DIRECT_CHUNK_BYTES
+        && !valueEncoder.hasFlags()
+        && format.valueFormat() == ValueFormat.JSON)
       lz4Encoder = new Lz4RecordEncoder(encoder, valueEncoder, integerKeyIndex);
   }
 

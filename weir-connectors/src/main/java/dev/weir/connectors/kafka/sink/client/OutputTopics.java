@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -39,17 +40,18 @@ public final class OutputTopics {
   /** The settings of a topic, and those of them that the service does not let a client change. */
   record TopicSettings(Map<String, String> values, Set<String> readOnlyKeys) {}
 
-  private final KafkaLocation location;
+  private final SinkSettings settings;
   private final RetryingClient client;
 
-  public OutputTopics(KafkaLocation location, RetryingClient client) {
-    this.location = location;
+  public OutputTopics(SinkSettings settings, RetryingClient client) {
+    this.settings = settings;
     this.client = client;
   }
 
-  static String getTopicName(KafkaLocation location, String streamName) {
-    String name = location.name() + "." + streamName;
-    if (name.length() > KafkaLocation.MAX_TOPIC_NAME_LENGTH || !name.matches("[\\w.-]+")) {
+  /** Returns {@code name}, or throws {@link ConfigurationException}. */
+  public static String checkTopicName(String name) {
+    if (name.length() > KafkaLocation.MAX_TOPIC_NAME_LENGTH
+        || !name.matches("(?!\\.\\.?$)[\\w.-]+")) {
       throw new ConfigurationException(
           "Invalid output topic %s: a topic name has at most 249 ASCII letters, digits, '.', '_' and '-'"
               .formatted(name));
@@ -72,7 +74,19 @@ public final class OutputTopics {
             .fetchMetadata(getTopicNames(streamNames))
             .topicsByError(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     return streamNames.stream()
-        .filter(name -> missingTopics.contains(getTopicName(location, name)))
+        .filter(name -> missingTopics.contains(settings.getTopicName(name)))
+        .toList();
+  }
+
+  /** Returns the partitions of a stream's topic, or none if it is missing. */
+  public List<TopicPartition> listPartitions(String streamName) throws IOException {
+    if (!findMissingTopics(List.of(streamName)).isEmpty()) return List.of();
+    String name = settings.getTopicName(streamName);
+    Map<String, Integer> counts =
+        client.executeWithRetries(
+            "describe topic " + name, () -> readPartitionCounts(List.of(name)));
+    return IntStream.range(0, Objects.requireNonNull(counts.get(name)))
+        .mapToObj(index -> new TopicPartition(name, index))
         .toList();
   }
 
@@ -109,7 +123,7 @@ public final class OutputTopics {
         client.executeWithRetries(action, () -> readConfigs(topicNames));
     Map<String, OutputTopic> topics = new LinkedHashMap<>();
     for (String streamName : streamNames) {
-      String name = getTopicName(location, streamName);
+      String name = settings.getTopicName(streamName);
       Map<String, String> config = Objects.requireNonNull(configs.get(name)).values();
       int partitionCount = Objects.requireNonNull(partitionCounts.get(name));
       boolean isRecordKeyUnique =
@@ -144,7 +158,7 @@ public final class OutputTopics {
               "describe topics " + names,
               () -> {
                 var _ = client.fetchMetadata(names); // Selects a broker that is not fenced.
-                return new OutputTopics(settings.location(), client).readConfigs(names);
+                return new OutputTopics(settings, client).readConfigs(names);
               });
       for (OutputTopic topic : topics) {
         OutputTopic current =
@@ -195,9 +209,7 @@ public final class OutputTopics {
     config.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
     if (streamName.equals(COMMITS)) config.putAll(COMMITS_CONFIG);
     return new TopicCreator.Definition(
-        getTopicName(location, streamName),
-        streamName.equals(COMMITS) ? 1 : partitionCount,
-        config);
+        settings.getTopicName(streamName), streamName.equals(COMMITS) ? 1 : partitionCount, config);
   }
 
   private Map<String, Integer> readPartitionCounts(List<String> topicNames) throws IOException {
@@ -257,6 +269,6 @@ public final class OutputTopics {
   }
 
   private List<String> getTopicNames(List<String> streamNames) {
-    return streamNames.stream().map(name -> getTopicName(location, name)).toList();
+    return streamNames.stream().map(settings::getTopicName).toList();
   }
 }

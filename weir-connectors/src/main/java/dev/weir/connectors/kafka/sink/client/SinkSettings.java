@@ -6,7 +6,11 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 
@@ -20,7 +24,8 @@ public record SinkSettings(
     Duration transactionTimeout,
     SyncMode syncMode,
     long acceptedLossCheckpoint,
-    long acceptedRepeatCheckpoint) {
+    long acceptedRepeatCheckpoint,
+    Map<String, NamedTopic> namedTopicsByStream) {
   private static final int MIN_DEFAULT_PARTITION_COUNT = 4;
 
   /** It divides the usual parallelisms, so that each worker writes only the rows of its tasks. */
@@ -81,7 +86,8 @@ public record SinkSettings(
         arguments.getSetting("accept-lost-rows", "0", Long::valueOf),
         // Off by default, because consumers may get rows twice. It is for a checkpoint whose
         // evidence retention has deleted. See journal/kafka-publication-rule.md.
-        arguments.getSetting("accept-repeated-rows", "0", Long::valueOf));
+        arguments.getSetting("accept-repeated-rows", "0", Long::valueOf),
+        Map.of());
   }
 
   /** Returns whether the brokers sync all topics. It is valid for a result of {@link TopicSync}. */
@@ -90,6 +96,14 @@ public record SinkSettings(
   }
 
   SinkSettings withSync(boolean isSynced) {
+    return copySettings(isSynced ? SyncMode.ON : SyncMode.OFF, namedTopicsByStream);
+  }
+
+  public SinkSettings withNamedTopics(Map<String, NamedTopic> topicsByStream) {
+    return copySettings(syncMode, topicsByStream);
+  }
+
+  private SinkSettings copySettings(SyncMode newSyncMode, Map<String, NamedTopic> topicsByStream) {
     return new SinkSettings(
         location,
         clientConfig,
@@ -97,9 +111,10 @@ public record SinkSettings(
         compressionType,
         partitionCount,
         transactionTimeout,
-        isSynced ? SyncMode.ON : SyncMode.OFF,
+        newSyncMode,
         acceptedLossCheckpoint,
-        acceptedRepeatCheckpoint);
+        acceptedRepeatCheckpoint,
+        topicsByStream);
   }
 
   /** Returns the same id for every job and epoch, so that each session fences all earlier ones. */
@@ -108,7 +123,32 @@ public record SinkSettings(
   }
 
   public String getCommitsTopicName() {
-    return OutputTopics.getTopicName(location, OutputTopics.COMMITS);
+    return getTopicName(OutputTopics.COMMITS);
+  }
+
+  public String getTopicName(String streamName) {
+    NamedTopic topic = namedTopicsByStream.get(streamName);
+    return topic == null
+        ? OutputTopics.checkTopicName(location.name() + "." + streamName)
+        : topic.name();
+  }
+
+  /** Returns those of {@code partitions} that can have no earlier records of other producers. */
+  public List<TopicPartition> selectPrefixPartitions(List<TopicPartition> partitions) {
+    return partitions.stream()
+        .filter(partition -> partition.topic().startsWith(location.name() + "."))
+        .toList();
+  }
+
+  /** Returns the {@link NamedTopic#startOffsets} of all streams. */
+  public Map<TopicPartition, Long> collectStartOffsets() {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (NamedTopic topic : namedTopicsByStream.values()) {
+      topic
+          .startOffsets()
+          .forEach((index, offset) -> offsets.put(new TopicPartition(topic.name(), index), offset));
+    }
+    return offsets;
   }
 
   /**

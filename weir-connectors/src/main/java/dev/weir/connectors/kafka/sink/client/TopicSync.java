@@ -52,7 +52,7 @@ public final class TopicSync {
   public TopicSync(SinkSettings settings, RetryingClient client, List<OutputSchema<?>> streams) {
     this.settings = settings;
     this.client = client;
-    topics = new OutputTopics(settings.location(), client);
+    topics = new OutputTopics(settings, client);
     topicNames = topics.listTopicNames(streams);
   }
 

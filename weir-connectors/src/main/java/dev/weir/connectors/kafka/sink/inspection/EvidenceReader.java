@@ -31,7 +31,15 @@ final class EvidenceReader {
   private final CommitLog commitLog;
   private final List<TopicPartition> partitions;
 
-  EvidenceReader(RetryingClient client, CommitLog commitLog, List<TopicPartition> partitions) {
+  /** The ends of the partitions that had records before the job first wrote there. */
+  private final Map<TopicPartition, Long> startOffsets;
+
+  EvidenceReader(
+      RetryingClient client,
+      CommitLog commitLog,
+      List<TopicPartition> partitions,
+      Map<TopicPartition, Long> startOffsets) {
+    this.startOffsets = startOffsets;
     reader = new CommittedRecordReader(client);
     logReader = new PartitionLogReader(reader);
     this.commitLog = commitLog;
@@ -171,9 +179,11 @@ final class EvidenceReader {
   /** Returns an offset that precedes all rows of checkpoints after that of {@code previous}. */
   private long findStartOffset(
       TopicPartition partition, Optional<CommitEntry> previous, long endOffset) throws IOException {
-    if (previous.isEmpty()) return 0;
-    Optional<RowPosition> position = previous.get().findPosition(partition);
+    Optional<RowPosition> position = previous.flatMap(entry -> entry.findPosition(partition));
     if (position.isPresent()) return position.get().endOffset();
+    Long startOffset = startOffsets.get(partition);
+    if (startOffset != null && startOffset <= endOffset) return startOffset;
+    if (previous.isEmpty()) return 0;
     // A partition's committed rows are in checkpoint order.
     long checkpoint = previous.get().commit().checkpoint();
     BatchEnd end =

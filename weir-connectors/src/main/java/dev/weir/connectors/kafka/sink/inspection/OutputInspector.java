@@ -27,11 +27,14 @@ public final class OutputInspector {
   private final EvidenceReader evidenceReader;
 
   public OutputInspector(
-      RetryingClient client, CommitLog commitLog, List<TopicPartition> rowPartitions) {
+      RetryingClient client,
+      CommitLog commitLog,
+      List<TopicPartition> rowPartitions,
+      Map<TopicPartition, Long> startOffsets) {
     this.client = client;
     reader = new CommittedRecordReader(client);
     this.commitLog = commitLog;
-    evidenceReader = new EvidenceReader(client, commitLog, rowPartitions);
+    evidenceReader = new EvidenceReader(client, commitLog, rowPartitions, startOffsets);
   }
 
   /** Starts {@code lossDetector} at the offsets up to which it has read the partitions. */
