@@ -14,7 +14,6 @@ import dev.weir.runtime.network.TransportSettings.Encryption;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.platform.ThreadScheduler;
-import dev.weir.runtime.platform.Transport;
 import dev.weir.runtime.security.ClusterCredentials;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -105,7 +104,7 @@ public final class NodeOptions {
       throws IOException, InterruptedException {
     String location = getSnapshotLocation();
     int checkedPort = Ranges.checkPort("--port", Objects.requireNonNullElse(port, defaultPort));
-    Transport transport =
+    NettyTransport transport =
         NettyTransport.startTransport(
             new TransportSettings(bindHost, checkedPort, advertisedHost, encryption), credentials);
     MetadataStore metadata =
@@ -113,7 +112,7 @@ public final class NodeOptions {
     ObjectStore objects =
         openWithRetries(
             () -> SnapshotLocation.openStore(metadata, location, _ -> isStoreRelocatable));
-    ThreadScheduler scheduler = new ThreadScheduler(taskThreadCount);
+    ThreadScheduler scheduler = new ThreadScheduler(taskThreadCount, transport.getNetworkThread());
     return new Platform(
         scheduler,
         transport,

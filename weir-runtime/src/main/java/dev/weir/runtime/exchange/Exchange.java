@@ -251,7 +251,7 @@ public final class Exchange {
   private void scheduleFlush() {
     if (isFlushScheduled) return;
     isFlushScheduled = true;
-    scheduler.scheduleAction(policy.getCoalescingDelay(), this::sendDueMessages);
+    scheduler.scheduleNetworkAction(policy.getCoalescingDelay(), this::sendDueMessages);
   }
 
   private synchronized void sendDueMessages() {

@@ -30,6 +30,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,11 @@ public final class NettyTransport implements Transport {
       stopEventLoops();
       throw e;
     }
+  }
+
+  /** Returns one of the threads that serve the connections between workers. */
+  public ScheduledExecutorService getNetworkThread() {
+    return serverChannel.eventLoop();
   }
 
   @Override

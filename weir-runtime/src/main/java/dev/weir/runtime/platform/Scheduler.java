@@ -55,6 +55,14 @@ public interface Scheduler {
   void scheduleAction(Duration delay, Runnable action);
 
   /**
+   * Like {@link #scheduleAction}, for an action that sends frames. It may run on a thread of the
+   * transport, which then needs no other wake-up, and is dropped once that is closed.
+   */
+  default void scheduleNetworkAction(Duration delay, Runnable action) {
+    scheduleAction(delay, action);
+  }
+
+  /**
    * Returns a future with the outcome of a job's own {@code call}, or with a {@link
    * java.util.concurrent.TimeoutException} after {@code timeout}. It may complete on any thread.
    */

@@ -2,6 +2,7 @@ package dev.weir.runtime.platform;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -9,6 +10,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,10 +26,17 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       new RenewableThreadPool(() -> Executors.newCachedThreadPool(createThreadFactory("weir-io-")));
   private final ScheduledExecutorService timerThread =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("weir-timer-"));
+  private final ScheduledExecutorService networkThread;
   private final StickyThreadPool taskThreads;
   private volatile boolean isClosed;
 
+  /** Creates the scheduler of a process without a network thread. */
   public ThreadScheduler(int taskThreadCount) {
+    this(taskThreadCount, null);
+  }
+
+  public ThreadScheduler(int taskThreadCount, @Nullable ScheduledExecutorService networkThread) {
+    this.networkThread = Objects.requireNonNullElse(networkThread, timerThread);
     taskThreads = new StickyThreadPool(taskThreadCount, createThreadFactory("weir-task-"));
   }
 
@@ -73,6 +82,16 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
           var _ = timerThread.schedule(scheduled, delay.toNanos(), TimeUnit.NANOSECONDS);
         },
         () -> runOrHalt(action));
+  }
+
+  @Override
+  public void scheduleNetworkAction(Duration delay, Runnable action) {
+    try {
+      var _ =
+          networkThread.schedule(() -> runOrHalt(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException _) {
+      // The process is stopping.
+    }
   }
 
   @Override
