@@ -14,6 +14,9 @@ class RecordPrefetchTest {
   private static final int KEY_COUNT = 30_000;
   private static final long TIME = 1;
 
+  /** One more would be merged. */
+  private static final int RUN_COUNT = 3;
+
   /** How far a write has got when the result of an earlier load is taken. */
   enum WritePhase {
     CHANGED,
@@ -58,6 +61,39 @@ class RecordPrefetchTest {
     task.selectKey(0);
     assertThat(task.values().getFirst().getValue()).isNull();
     assertThat(task.history().getValue(TIME)).isEqualTo("changed");
+  }
+
+  @Test
+  void readsTheIndexesOfAllRunsInParallel() throws IOException {
+    TestTask task = writeSmallRuns();
+    task.history().prefetchValue(TIME);
+    assertThat(task.store().takePendingLoad()).isNotNull();
+
+    assertThat(stores.getBackgroundJobCount()).isEqualTo(RUN_COUNT);
+  }
+
+  @Test
+  void readsEachSmallTableInOneRequest() throws IOException {
+    TestTask task = writeSmallRuns();
+    stores.objects.readCount.set(0);
+
+    assertThat(task.history().getValue(TIME)).isEqualTo(createValue(0));
+    assertThat(stores.objects.readCount).hasValue(RUN_COUNT);
+  }
+
+  /** Selects a key that is in the range of each run, and has an entry only in the oldest. */
+  private TestTask writeSmallRuns() throws IOException {
+    TestTask task = stores.restoreTask();
+    for (int run = 0; run < RUN_COUNT; run++) {
+      for (int index = 0; index < 40; index++) {
+        task.selectKey(100L * run + index + 1);
+        task.history().putValue(TIME, createValue(index));
+      }
+      stores.takeCheckpoint();
+    }
+    task = stores.restoreTask();
+    task.selectKey(1);
+    return task;
   }
 
   private TestTask restoreEntries() throws IOException {

@@ -33,8 +33,10 @@ final class ColdReader {
 
   private static final int MAX_READ_AHEAD_BYTES = 256 << 10;
 
-  /** {@code unindexedTable} is the table whose index the lookup needs first, if there is one. */
-  private record MissingEntry(int treeId, EntryKey key, @Nullable Table unindexedTable) {
+  /** A table has an index of its sections, and each section has one of its blocks. */
+  private static final int INDEX_LEVEL_COUNT = 2;
+
+  private record MissingEntry(int treeId, EntryKey key) {
     EntryId createId() {
       return new EntryId(treeId, ByteBuffer.wrap(key.getBytes(), 0, key.getLength()));
     }
@@ -83,7 +85,7 @@ final class ColdReader {
     if (isComplete) return result;
     EntryKey copy = new EntryKey();
     copy.copyFrom(key);
-    missingEntries.add(new MissingEntry(treeId, copy, result.getUnindexedTable()));
+    missingEntries.add(new MissingEntry(treeId, copy));
     return null;
   }
 
@@ -198,19 +200,30 @@ final class ColdReader {
     List<CompletableFuture<List<LoadedEntry>>> jobs =
         missingEntries.stream()
             .gather(Gatherers.windowFixed(Math.ceilDiv(missingEntries.size(), MAX_JOBS_PER_LOAD)))
-            .map(this::startJob)
+            .map(entries -> startJob(entries, INDEX_LEVEL_COUNT))
             .toList();
     missingEntries.clear();
     return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList());
   }
 
-  private CompletableFuture<List<LoadedEntry>> startJob(List<MissingEntry> entries) {
-    Table table = entries.getFirst().unindexedTable();
-    Supplier<List<LoadedEntry>> job = () -> entries.stream().map(this::loadEntry).toList();
-    return table == null
-        ? CompletableFuture.supplyAsync(job, executor)
-        : loadIndex(table).thenApplyAsync(_ -> job.get(), executor);
+  /**
+   * Reads the indexes of all runs in parallel, one level after the other, and then the blocks. So
+   * the number of reads in sequence does not grow with the number of runs.
+   */
+  private CompletableFuture<List<LoadedEntry>> startJob(
+      List<MissingEntry> entries, int levelCount) {
+    MissingEntry first = entries.getFirst();
+    List<Table> tables =
+        levelCount == 0
+            ? List.of()
+            : writer.getReader().listUnindexedTables(getRuns(first.treeId()), first.key());
+    if (tables.isEmpty())
+      return CompletableFuture.supplyAsync(
+          () -> entries.stream().map(this::loadEntry).toList(), executor);
+    return CompletableFuture.allOf(
+            tables.stream().map(this::loadIndex).toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> startJob(entries, levelCount - 1));
   }
 
   /** Reads an index once for all lookups that need it. The future never fails. */
@@ -236,7 +249,7 @@ final class ColdReader {
   void loadEntries(int treeId, List<EvictedMarks.Mark> marks, Consumer<LoadedEntry> action) {
     List<ReadAhead.SizedRead<LoadedEntry>> reads = new ArrayList<>();
     for (EvictedMarks.Mark mark : marks) {
-      MissingEntry entry = new MissingEntry(treeId, mark.key(), null);
+      MissingEntry entry = new MissingEntry(treeId, mark.key());
       reads.add(new ReadAhead.SizedRead<>(mark.rowBytes(), () -> loadEntry(entry)));
     }
     var results = new ReadAhead<>(reads, MAX_READ_AHEAD_BYTES, readAheadExecutor);

@@ -3,7 +3,6 @@ package dev.weir.state.table;
 import dev.weir.api.codec.ByteArrayOutput;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the newest entry of a key in the runs of a tree. Reusable by one thread. */
 public final class RunLookup {
@@ -15,7 +14,6 @@ public final class RunLookup {
   private int valueLength;
   private int sequence;
   private boolean hasReadBlock;
-  private @Nullable Table unindexedTable;
 
   public RunLookup(TableReader reader) {
     this.reader = reader;
@@ -29,7 +27,6 @@ public final class RunLookup {
     valueLength = -1;
     sequence = 0;
     hasReadBlock = false;
-    unindexedTable = null;
     long filterHash = TableIndex.computeFilterHash(key);
     for (Run run : runs) {
       if (run.getMaxSequence() <= sequence) break;
@@ -40,10 +37,7 @@ public final class RunLookup {
         table = index.getSections().get(index.findBlock(key));
         index = reader.findCachedIndex(table, readsRemotely);
       }
-      if (index == null) {
-        unindexedTable = table;
-        return false;
-      }
+      if (index == null) return false;
       if (!index.mayContainHash(filterHash)) continue;
       int block = index.findBlock(key);
       byte[] stored = reader.readLocalBlocks(table, index, block, block + 1, blockBuffer);
@@ -64,11 +58,6 @@ public final class RunLookup {
       }
     }
     return true;
-  }
-
-  /** Returns the table or section for whose index {@link #findEntry} returned false, or null. */
-  public @Nullable Table getUnindexedTable() {
-    return unindexedTable;
   }
 
   /** Returns whether the key has a value or a tombstone. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableCache {
   private static final long MAX_BLOCK_BYTES = 32 << 20;
 
+  /** One lookup may fill a limit divided by this with bytes that it may not need. */
+  private static final int READ_AHEAD_DIVISOR = 4;
+
   private record BlockKey(Table table, int block) {}
 
   private final long indexLimitBytes;
@@ -23,6 +26,14 @@ public final class TableCache {
   public TableCache(long limitBytes) {
     blockLimitBytes = Math.min(limitBytes / 4, MAX_BLOCK_BYTES);
     indexLimitBytes = limitBytes - blockLimitBytes;
+  }
+
+  long getMaxReadAheadIndexBytes() {
+    return indexLimitBytes / READ_AHEAD_DIVISOR;
+  }
+
+  long getMaxReadAheadBlockBytes() {
+    return blockLimitBytes / READ_AHEAD_DIVISOR;
   }
 
   /** Adds an index, and evicts others with the second-chance algorithm. */

@@ -4,6 +4,7 @@ import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableReader {
   /** The most bytes of blocks that {@link #verifyRemoteTable} holds at a time. */
   public static final int MAX_VERIFIED_RANGE_BYTES = 4 << 20;
+
+  /** A lookup reads a table with at most this many bytes of blocks in one request. */
+  private static final int MAX_SMALL_TABLE_BYTES = 16 << 10;
 
   /** Observes the remote reads of lookups, but not those of scans. */
   @FunctionalInterface
@@ -81,11 +85,52 @@ public final class TableReader {
     index = readLocalIndex(table);
     if (index == null && readsRemotely) {
       Runnable endAction = remoteLookupListener.beginRead(table.wholeTable);
-      index = readRemoteIndex(table);
+      index = isSmall(table) ? readSmallTable(table) : readRemoteIndex(table);
       endAction.run();
     }
     if (index != null) cache.addIndex(table, index);
     return index;
+  }
+
+  private boolean isSmall(Table table) {
+    return table.equals(table.wholeTable)
+        && table.indexOffset <= Math.min(MAX_SMALL_TABLE_BYTES, cache.getMaxReadAheadBlockBytes());
+  }
+
+  /** Returns the index, and caches all blocks. */
+  private TableIndex readSmallTable(Table table) throws IOException {
+    byte[] bytes = readRemoteTable(table);
+    TableIndex index = parseIndex(table, bytes);
+    for (int block = 0; index.getSections().isEmpty() && block < index.getBlockCount(); block++)
+      cache.addBlock(
+          table,
+          block,
+          Arrays.copyOfRange(bytes, index.getBlockStart(block), index.getBlockEnd(block)));
+    return index;
+  }
+
+  /**
+   * Returns the tables or sections of {@code runs} whose remote index a lookup of {@code key} may
+   * need next, as many as the cache can hold until then. It reads nothing.
+   */
+  public List<Table> listUnindexedTables(List<Run> runs, EntryKey key) {
+    List<Table> tables = new ArrayList<>();
+    long indexBytes = 0;
+    for (Run run : runs) {
+      Table table = run.findTable(key);
+      if (table == null) continue;
+      TableIndex index = table.cachedIndex;
+      if (index != null && !index.getSections().isEmpty()) {
+        table = index.getSections().get(index.findBlock(key));
+        index = table.cachedIndex;
+      }
+      if (index != null && index.mayContainHash(TableIndex.computeFilterHash(key))) break;
+      if (index != null || hasLocalCopy(table)) continue;
+      indexBytes += table.byteCount - table.indexOffset;
+      if (!tables.isEmpty() && indexBytes > cache.getMaxReadAheadIndexBytes()) break;
+      tables.add(table);
+    }
+    return tables;
   }
 
   /** Reads the index of a table or section into the cache, for the lookups that wait for it. */
@@ -239,10 +284,15 @@ public final class TableReader {
 
   /** Returns {@code bytes} if they are all of {@code table}, with every checksum intact. */
   public static byte[] verifyTable(Table table, byte[] bytes) throws CorruptObjectException {
-    TableIndex index =
-        new TableIndex(table, Arrays.copyOfRange(bytes, table.indexOffset, table.byteCount));
+    TableIndex index = parseIndex(table, bytes);
     index.verifyBlocks(table.name, 0, index.getBlockCount(), bytes, 0);
     return bytes;
+  }
+
+  private static TableIndex parseIndex(Table table, byte[] tableBytes)
+      throws CorruptObjectException {
+    return new TableIndex(
+        table, Arrays.copyOfRange(tableBytes, table.indexOffset, table.byteCount));
   }
 
   /** Returns unverified bytes of {@code table} from the snapshot store. */
