@@ -48,6 +48,22 @@ final class PartialCutTest {
         });
   }
 
+  @Test
+  void returnsTasksSoonAfterWorkerPassesProbe() {
+    runSeeds(
+        1,
+        run -> {
+          run.cluster.getService("objects").startOutage("worker1", PERMANENT_NANOS);
+          run.loop.sleepFor(Duration.ofSeconds(50).toNanos());
+          assertThat(run.countTasks("worker1")).isZero();
+
+          run.cluster.getService("objects").endOutage("worker1");
+          assertThat(
+                  run.loop.waitUntil(() -> run.countTasks("worker1") > 0, Duration.ofSeconds(15)))
+              .isTrue();
+        });
+  }
+
   /** The primary discovers partitions. If it reads none, no task reports its source outage. */
   @Test
   void readsNewPartitionAfterCutOfPrimaryThatReadsNone() {

@@ -34,7 +34,10 @@ public final class PeerComparison {
   /** A probe of the machine fails if it takes several times as long as this and as the controls. */
   private static final Duration NOMINAL_PROBE_DURATION = Duration.ofMillis(125);
 
-  /** Each failed probe renews it, so a worker returns only after it has passed one. */
+  /**
+   * The shortest exclusion. After it, a worker returns as soon as it has passed a probe, or has got
+   * none for this long.
+   */
   private static final Duration EXCLUSION = Duration.ofSeconds(30);
 
   private static final int MAX_PAUSE_TICKS = Timeouts.countTicks(EXCLUSION.dividedBy(2));
@@ -203,13 +206,16 @@ public final class PeerComparison {
   }
 
   private Optional<String> completeRound(Request request) {
+    for (WorkerSession worker : excludedWorkers) {
+      if (hasPassed(worker)) worker.recordPassedProbe(this);
+      else worker.recordFailedProbe(this, EXCLUSION);
+    }
     // A worker that passes as soon as it is idle was slowed by its tasks, as the next one would be.
     if (excludedWorkers.removeIf(this::hasPassed)
         && roundNumber == exclusionRoundNumber + 1
         && isMachine()) slownessFactor = Math.min(2 * slownessFactor, 16);
     excludedWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
     probingWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
-    excludedWorkers.forEach(worker -> worker.markImpaired(EXCLUSION));
     if (isMachine() && findReferenceNanos().isEmpty()) controls.clear();
     // If one machine both passes and fails, then another may fail three times by chance.
     if (isMachine()

@@ -51,6 +51,10 @@ public final class WorkerSession {
   private int quarantineTickCount;
   private int cutQuarantineTickCount = SETTLING_TICKS;
   private int impairedTickCount;
+
+  /** How long each comparison whose probe the worker has failed keeps it impaired. */
+  private final Map<PeerComparison, Integer> failedProbeTickCounts = new HashMap<>();
+
   private int slowTickCount;
   private int heartbeatAgeTickCount;
   private long failedPreparationNanos = Long.MIN_VALUE;
@@ -235,6 +239,8 @@ public final class WorkerSession {
     responsiveTickCount = isResponsive ? responsiveTickCount + 1 : 0;
     quarantineTickCount = Math.max(0, quarantineTickCount - 1);
     impairedTickCount = Math.max(0, impairedTickCount - 1);
+    failedProbeTickCounts.replaceAll((_, tickCount) -> tickCount - 1);
+    failedProbeTickCounts.values().removeIf(tickCount -> tickCount <= 0);
     slowTickCount = Math.max(0, slowTickCount - 1);
     heartbeatAgeTickCount++;
     if (isLeaving()) leavingTickCount++;
@@ -280,8 +286,17 @@ public final class WorkerSession {
     impairedTickCount = Timeouts.countTicks(duration);
   }
 
+  /** Keeps the worker impaired until {@link #recordPassedProbe}, or for {@code timeout}. */
+  void recordFailedProbe(PeerComparison comparison, Duration timeout) {
+    failedProbeTickCounts.put(comparison, Timeouts.countTicks(timeout));
+  }
+
+  void recordPassedProbe(PeerComparison comparison) {
+    failedProbeTickCounts.remove(comparison);
+  }
+
   boolean isImpaired() {
-    return impairedTickCount > 0;
+    return impairedTickCount > 0 || !failedProbeTickCounts.isEmpty();
   }
 
   /** Returns whether a {@link SlowWorkerCheck} has marked the worker. */
