@@ -19,6 +19,7 @@ import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Table;
+import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -207,16 +208,7 @@ final class SavedStateTest {
         DISK_BYTES,
         _ -> {
           rescaleJob(16);
-          AtomicInteger runningCount = new AtomicInteger();
-          List<Integer> runningCounts = new ArrayList<>();
-          run.cluster.addFrameObserver(
-              (_, frame) -> {
-                String text = new String(frame, StandardCharsets.ISO_8859_1);
-                if (text.startsWith(MessageCodec.VERSION_PREFIX + "CheckTables\n"))
-                  runningCounts.add(runningCount.incrementAndGet());
-                if (text.startsWith(MessageCodec.VERSION_PREFIX + "TablesChecked\n"))
-                  runningCount.decrementAndGet();
-              });
+          List<Integer> runningCounts = observeRunningChecks();
           run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
           List<CompletableFuture<Long>> requests =
               run.sendRequest(
@@ -229,6 +221,36 @@ final class SavedStateTest {
           assertThat(runningCounts).hasSizeGreaterThanOrEqualTo(16);
           assertThat(Collections.max(runningCounts)).isEqualTo(4);
         });
+  }
+
+  @Test
+  void largeClusterVerifiesAtMost24PartsBesideRunningJob() {
+    runScript(
+        new CountingCluster(new ClusterSettings(1, 10, 1, 16 << 20, DISK_BYTES, 256 << 10)),
+        _ -> {
+          rescaleJob(64);
+          List<Integer> runningCounts = observeRunningChecks();
+
+          run.sendRequest(control -> control.createSavepoint(JOB_NAME));
+
+          assertThat(runningCounts).hasSizeGreaterThanOrEqualTo(64);
+          assertThat(Collections.max(runningCounts)).isEqualTo(24);
+        });
+  }
+
+  /** Returns a list that gets the number of running checks whenever one starts. */
+  private List<Integer> observeRunningChecks() {
+    AtomicInteger runningCount = new AtomicInteger();
+    List<Integer> runningCounts = new ArrayList<>();
+    run.cluster.addFrameObserver(
+        (_, frame) -> {
+          String text = new String(frame, StandardCharsets.ISO_8859_1);
+          if (text.startsWith(MessageCodec.VERSION_PREFIX + "CheckTables\n"))
+            runningCounts.add(runningCount.incrementAndGet());
+          if (text.startsWith(MessageCodec.VERSION_PREFIX + "TablesChecked\n"))
+            runningCount.decrementAndGet();
+        });
+    return runningCounts;
   }
 
   private void rescaleJob(int parallelism) {

@@ -29,6 +29,12 @@ public final class StoreRequests {
   /** Bounds the heap and the bandwidth that all jobs' requests take on a worker. */
   private static final int MAX_REQUESTS_PER_WORKER = 4;
 
+  /**
+   * Each check has up to 32 reads in flight, and a running job's uploads queue behind all of them
+   * (journal/savepoint-verification.md).
+   */
+  private static final int MAX_CHECKS_BESIDE_JOB = 24;
+
   private static final int MAX_FAILURE_COUNT = 2;
 
   /** Covers the restart of a worker. */
@@ -36,16 +42,20 @@ public final class StoreRequests {
 
   /** How many requests of a group run at once, and after which time one is repeated elsewhere. */
   public enum Priority {
-    /** An operator or a paused job waits. */
-    FOREGROUND(MAX_REQUESTS_PER_WORKER, Duration.ofSeconds(2)),
+    /** A paused job waits. */
+    URGENT(MAX_REQUESTS_PER_WORKER, Integer.MAX_VALUE, Duration.ofSeconds(2)),
+    /** An operator waits. */
+    FOREGROUND(MAX_REQUESTS_PER_WORKER, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(2)),
     /** Long requests that write, so a repetition leaves garbage. */
-    BULK(1, Duration.ofMinutes(2)),
-    BACKGROUND(1.0 / 8, Duration.ofSeconds(10));
+    BULK(1, Integer.MAX_VALUE, Duration.ofMinutes(2)),
+    BACKGROUND(1.0 / 8, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(10));
 
     private final double requestsPerWorker;
+    private final int maxRequestCount;
     private final int firstHedgeTicks;
 
-    Priority(double requestsPerWorker, Duration firstHedgeDelay) {
+    Priority(double requestsPerWorker, int maxRequestCount, Duration firstHedgeDelay) {
+      this.maxRequestCount = maxRequestCount;
       this.requestsPerWorker = requestsPerWorker;
       firstHedgeTicks = Timeouts.countTicks(firstHedgeDelay);
     }
@@ -187,7 +197,10 @@ public final class StoreRequests {
           waitingGroups.stream()
               .filter(
                   group ->
-                      group.runningCount < group.priority.requestsPerWorker * candidates.size())
+                      group.runningCount
+                          < Math.min(
+                              group.priority.maxRequestCount,
+                              group.priority.requestsPerWorker * candidates.size()))
               .min(Comparator.comparingInt(group -> group.runningCount));
       if (next.isEmpty()) return;
       Group group = next.get();

@@ -184,7 +184,9 @@ final class SavepointVerifier {
         preverified != null
                 && job.leader().getMillisSince(preverifiedNanos)
                     < PREVERIFICATION_TIMEOUT.toMillis()
-            ? createPass(manifest, name, preverified).readNewTables()
+            ? new VerificationPass(
+                    job, createRequests(StoreRequests.Priority.URGENT), manifest, name, preverified)
+                .readNewTables()
             : queueStep(() -> checkAllTables(manifest, name));
     return pass.thenApply(Result::losses);
   }
