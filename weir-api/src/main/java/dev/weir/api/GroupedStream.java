@@ -5,13 +5,15 @@ import dev.weir.api.graph.Partitioning;
 import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.operator.CountingAggregate;
 import dev.weir.api.internal.operator.DistinctValueOperator;
+import dev.weir.api.internal.operator.GroupEnd;
+import dev.weir.api.internal.operator.GroupOperatorFactory;
 import dev.weir.api.internal.operator.KeyAndValue;
+import dev.weir.api.internal.operator.RecordBatch;
 import dev.weir.api.internal.operator.RunningAggregateOperator;
 import dev.weir.api.internal.operator.TopOperator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed stream whose results are updated as records arrive, and written as upserts. A method's
@@ -35,15 +37,12 @@ public final class GroupedStream<K, T> {
 
   private final DataStream<T> input;
   private final Partitioning<K, T> partitioning;
-  private final @Nullable ToLongFunction<? super K> endSelector;
+  private final GroupEnd<K> end;
 
-  GroupedStream(
-      DataStream<T> input,
-      Partitioning<K, T> partitioning,
-      @Nullable ToLongFunction<? super K> endSelector) {
+  GroupedStream(DataStream<T> input, Partitioning<K, T> partitioning, GroupEnd<K> end) {
     this.input = input;
     this.partitioning = partitioning;
-    this.endSelector = endSelector;
+    this.end = end;
   }
 
   /** Keeps one row for each key. Records are aggregated before the shuffle, as in a window. */
@@ -111,9 +110,10 @@ public final class GroupedStream<K, T> {
         buffered.applyOperator(
             name,
             buffered.createBatches(name, /* isRight= */ false),
-            registry ->
-                new TopOperator<K, T, R>(
-                    registry, endSelector, partitioning.recordCodec(), count, function));
+            (GroupOperatorFactory<K, Pane<K, RecordBatch>, R>)
+                registry ->
+                    new TopOperator<K, T, R>(
+                        registry, end, partitioning.recordCodec(), count, function));
     return new UpsertResults<>(rows, new LateRecords<>(records.getLateRecords()));
   }
 
@@ -124,8 +124,7 @@ public final class GroupedStream<K, T> {
         input.applyFunction(
             name,
             (record, context) -> {
-              if (endSelector != null
-                  && endSelector.applyAsLong(selectKey(record)) <= context.getRecordWatermark()) {
+              if (end.isBounded() && end.isLate(selectKey(record), context.getRecordWatermark())) {
                 context.emitRecord(lateTag, record);
               } else {
                 context.emitRecord(record);
@@ -134,9 +133,9 @@ public final class GroupedStream<K, T> {
     DataStream<T> lateRecords = records.getSideOutput(lateTag);
     return new TimedResultStream<>(
         records,
-        endSelector == null
-            ? new LateRecords<>(lateRecords)
-            : LateRecords.requireConsumer(lateRecords, "grouping", name));
+        end.isBounded()
+            ? LateRecords.requireConsumer(lateRecords, "grouping", name)
+            : new LateRecords<>(lateRecords));
   }
 
   private K selectKey(T record) {
@@ -172,9 +171,12 @@ public final class GroupedStream<K, T> {
     return WindowedStream.shufflePanes(name, masks, keyCodec, MASK_UNION)
         .applyFunction(
             name,
-            registry ->
-                new DistinctValueOperator<K, V, A>(
-                    registry, endSelector, counting, firstCountIndex));
+            (GroupOperatorFactory<
+                    KeyAndValue<K, V>,
+                    Pane<KeyAndValue<K, V>, Long>,
+                    Pane<K, CountingAggregate.Accumulator<A>>>)
+                registry ->
+                    new DistinctValueOperator<K, V, A>(registry, end, counting, firstCountIndex));
   }
 
   private <A, R> UpsertResults<T, R> mergePanes(
@@ -187,9 +189,9 @@ public final class GroupedStream<K, T> {
         WindowedStream.shufflePanes(name, panes, partitioning.keyCodec(), aggregate)
             .applyFunction(
                 name,
-                registry ->
-                    new RunningAggregateOperator<K, A, R>(
-                        registry, endSelector, aggregate, function));
+                (GroupOperatorFactory<K, Pane<K, A>, R>)
+                    registry ->
+                        new RunningAggregateOperator<K, A, R>(registry, end, aggregate, function));
     return new UpsertResults<>(rows, new LateRecords<>(records.getLateRecords()));
   }
 }

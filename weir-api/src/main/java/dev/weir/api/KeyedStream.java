@@ -8,6 +8,7 @@ import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.operator.AsOfJoinOperator;
 import dev.weir.api.internal.operator.DeduplicationOperator;
 import dev.weir.api.internal.operator.EventTimes;
+import dev.weir.api.internal.operator.GroupEnd;
 import dev.weir.api.internal.operator.MatchRange;
 import dev.weir.api.internal.operator.OperatorInput;
 import dev.weir.api.internal.operator.RecordBatch;
@@ -278,18 +279,23 @@ public final class KeyedStream<K, T> {
 
   /** Groups the records for running results. Each key's state is kept forever. */
   public GroupedStream<K, T> groupUnbounded() {
-    return new GroupedStream<>(getOperatorInput(), partitioning, null);
+    return new GroupedStream<>(getOperatorInput(), partitioning, new GroupEnd<>(null, 0));
   }
 
   /**
-   * Groups the records for running results of keys that end, such as those that contain a day. A
-   * key's state is removed when the job watermark reaches its end, and its written rows stay. A
-   * record is late if its watermark has reached that end.
+   * Groups the records for running results of keys that end {@code duration} after their start,
+   * such as those that contain a day. A key's state is removed when the job watermark reaches its
+   * end, and its written rows stay. A record is late if its watermark has reached that end.
    *
-   * @param endSelector returns a key's end, exclusive, in epoch milliseconds
+   * @param startSelector returns the time, in epoch milliseconds, that a key contains. Like a
+   *     window's timestamp, it must keep its meaning in an upgrade
+   * @param duration an upgrade that changes it is refused
    */
-  public GroupedStream<K, T> groupUntil(ToLongFunction<? super K> endSelector) {
-    return new GroupedStream<>(getOperatorInput(), partitioning, endSelector);
+  public GroupedStream<K, T> groupUntil(
+      ToLongFunction<? super K> startSelector, Duration duration) {
+    long durationMillis = EventTimes.convertToMillis("duration", duration, 1);
+    return new GroupedStream<>(
+        getOperatorInput(), partitioning, new GroupEnd<>(startSelector, durationMillis));
   }
 
   private TimedResultStream<T, T> applyTimedOperator(

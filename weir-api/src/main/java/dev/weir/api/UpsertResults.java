@@ -5,7 +5,7 @@ import dev.weir.api.sink.RowFormat;
 /**
  * The current rows, of type {@code R}, of groups of records of type {@code T}. Each checkpoint
  * writes the rows of the keys that have changed, and a job that starts with state in a new output
- * writes all rows that have not expired. {@code weir state erase} deletes no row.
+ * writes all rows that have not expired. {@code weir state erase} is refused for them.
  */
 public final class UpsertResults<T, R> {
   private final DataStream<R> rows;

@@ -71,7 +71,7 @@ final class BidStatistics {
     RowFormat<Row<Long>> format =
         new RowFormat<Row<Long>>().withDate("day", row -> LocalDate.ofEpochDay(row.key()));
     bids.partitionByKey(BidStatistics::getDay, Long.class, Bid.class)
-        .groupUntil(Days::computeEnd)
+        .groupUntil(Days::computeStart, Days.DAY)
         .aggregateRecords("count", TOTALS, BIDDERS_AND_AUCTIONS, Row<Long>::new)
         .discardLateRecords()
         .writeUpsertsByDerivedKey("results", addDistinctCounts(addBidCounts(format)), "day");
@@ -86,7 +86,7 @@ final class BidStatistics {
             .withString("minute", row -> Days.formatMinute(row.totals().maxTime()));
     bids.partitionByKey(
             bid -> new ChannelDay(bid.channel(), getDay(bid)), ChannelDay.class, Bid.class)
-        .groupUntil(key -> Days.computeEnd(key.day()))
+        .groupUntil(key -> Days.computeStart(key.day()), Days.DAY)
         .aggregateRecords("count", TOTALS, BIDDERS_AND_AUCTIONS, Row<ChannelDay>::new)
         .discardLateRecords()
         .writeUpsertsByDerivedKey(
@@ -106,7 +106,7 @@ final class BidStatistics {
             .withLong("price_sum", row -> row.totals().priceSum());
     bids.partitionByKey(
             bid -> new AuctionDay(bid.auction(), getDay(bid)), AuctionDay.class, Bid.class)
-        .groupUntil(key -> Days.computeEnd(key.day()))
+        .groupUntil(key -> Days.computeStart(key.day()), Days.DAY)
         .aggregateRecords("count", TOTALS, (key, totals) -> new Row<>(key, totals, List.of()))
         .discardLateRecords()
         .writeUpsertsByDerivedKey("results", format, "auction", "day");

@@ -5,7 +5,8 @@ import java.time.LocalTime;
 
 /** Days in UTC, which count from the epoch. */
 final class Days {
-  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+  static final Duration DAY = Duration.ofDays(1);
+  private static final long DAY_MILLIS = DAY.toMillis();
 
   private Days() {}
 
@@ -13,8 +14,8 @@ final class Days {
     return Math.floorDiv(time, DAY_MILLIS);
   }
 
-  static long computeEnd(long day) {
-    return (day + 1) * DAY_MILLIS;
+  static long computeStart(long day) {
+    return day * DAY_MILLIS;
   }
 
   static LocalTime computeTimeOfDay(long time) {

@@ -120,7 +120,7 @@ final class WinningBids {
         .filterRecords(bid -> bid.bidTime() <= bid.expires())
         .partitionByKey(
             bid -> new AuctionKey(bid.id(), bid.expires()), AuctionKey.class, WinningBid.class)
-        .groupUntil(key -> key.expires() + 1)
+        .groupUntil(AuctionKey::expires, Duration.ofMillis(1))
         .aggregateRecords(
             "highest",
             Aggregates.selectTop(

@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.operator.GroupOperatorFactory;
 import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.read.KeyParser;
@@ -28,6 +29,10 @@ public record KeyErasure(int stage, byte[] key) {
       if (ChangeStreamUpgrade.isChangeFunction(function))
         throw new ConfigurationException(
             "The function %s belongs to a change stream, whose state follows its input. Delete the row in that input instead."
+                .formatted(function.name()));
+      if (function.factory() instanceof GroupOperatorFactory)
+        throw new ConfigurationException(
+            "The function %s is a running aggregate or top list, which cannot delete a key's rows or distinct values. To erase keys, use a change stream or a keyed function with processErasure."
                 .formatted(function.name()));
       checkDeletes(plan.listDownstreamOutputs(function.name()));
       return new KeyErasure(stage, encodeKey(erasure.key(), function));

@@ -15,6 +15,7 @@ import dev.weir.api.window.Windows;
 import dev.weir.testkit.JobResult;
 import dev.weir.testkit.operator.SampleInput.Entry;
 import dev.weir.testkit.operator.SampleInput.Sample;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ class AggregatePropertyTest {
               UpsertResults<Sample, Counts> rows =
                   samples
                       .partitionByKey(period, Period.class, Sample.class)
-                      .groupUntil(Period::end)
+                      .groupUntil(key -> key.end() - size, Duration.ofMillis(size))
                       .aggregateRecords(
                           "count",
                           Aggregates.sumLongs(Sample::amount),

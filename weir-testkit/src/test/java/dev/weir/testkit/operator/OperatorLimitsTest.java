@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.DataStream;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.JoinResultStream;
 import dev.weir.api.KeyedStream;
 import dev.weir.api.StreamJoin;
@@ -49,7 +50,7 @@ class OperatorLimitsTest {
         case DEDUPLICATION ->
             writeRows(all.deduplicateRecords("first", Sample::time, duration).discardLateRecords());
         case TOP ->
-            all.groupUntil(_ -> 10_000_000)
+            all.groupUntil(_ -> 0, ofSeconds(10_000))
                 .<Sample>selectTop("top", 10 * seconds, Sample::id, (_, _, sample) -> sample)
                 .discardLateRecords()
                 .writeUpserts("rows", Sample.class, "key");
@@ -132,6 +133,26 @@ class OperatorLimitsTest {
     assertThat(driver.formatValueState("records")).isEqualTo(header + key + value);
   }
 
+  /** The change of {@code start} stands for an upgrade. */
+  @Test
+  void haltsInsteadOfExpiringAKeyWhoseStartHasMoved() {
+    long[] start = {0};
+    SingleKeyDriver driver =
+        new SingleKeyDriver(
+            (DataStream<Sample> samples) ->
+                partitionSamples(samples)
+                    .groupUntil(_ -> start[0], ofSeconds(10))
+                    .<Sample>selectTop("top", 1, Sample::id, (_, _, sample) -> sample)
+                    .discardLateRecords()
+                    .writeUpserts("rows", Sample.class, "key"));
+    driver.processRecord(new Sample(0, 0, 0, 0));
+    start[0] = 1;
+    assertThatThrownBy(() -> driver.advanceWatermark(10_000))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("saved with end=10000, but groupUntil now gives it end=10001");
+    assertThat(driver.countStoredBytes()).isPositive();
+  }
+
   @Test
   void requiresADecisionOnLateRecords() {
     assertRefused(
@@ -149,7 +170,7 @@ class OperatorLimitsTest {
     assertRefused(
         samples ->
             samples
-                .groupUntil(_ -> 0)
+                .groupUntil(_ -> 0, ofSeconds(1))
                 .<Sample>selectTop("top", 1, Sample::id, (_, _, sample) -> sample)
                 .writeUpserts("rows", Sample.class, "key"),
         "late records of the grouping \"top\" have no consumer");

@@ -89,7 +89,7 @@ class OrderPropertyTest {
             (pipeline, connectors) -> {
               UpsertResults<Sample, Ranked> top =
                   partitionSamples(input.readSamples("samples", pipeline, connectors))
-                      .groupUntil(end)
+                      .groupUntil(key -> end.applyAsLong(key) - 7, Duration.ofMillis(7))
                       .selectTop(
                           "top",
                           count,

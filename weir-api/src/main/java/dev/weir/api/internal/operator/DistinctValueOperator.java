@@ -6,8 +6,6 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores, for one value of one key, a bit for each filter that a record with that value has passed.
@@ -18,17 +16,17 @@ public final class DistinctValueOperator<K, V, A>
         KeyAndValue<K, V>,
         Pane<KeyAndValue<K, V>, Long>,
         Pane<K, CountingAggregate.Accumulator<A>>> {
-  private final @Nullable ToLongFunction<? super K> endSelector;
+  private final GroupEnd<K> end;
   private final CountingAggregate<?, A> aggregate;
   private final int firstCountIndex;
   private final ValueState<Long> maskState;
 
   public DistinctValueOperator(
       StateRegistry registry,
-      @Nullable ToLongFunction<? super K> endSelector,
+      GroupEnd<K> end,
       CountingAggregate<?, A> aggregate,
       int firstCountIndex) {
-    this.endSelector = endSelector;
+    this.end = end;
     this.aggregate = aggregate;
     this.firstCountIndex = firstCountIndex;
     maskState = registry.declareValueState("filters", Codecs.LONG);
@@ -43,7 +41,7 @@ public final class DistinctValueOperator<K, V, A>
     if (addedMask == 0) return;
     maskState.setValue(storedMask | addedMask);
     K key = context.getKey().key();
-    if (storedMask == 0 && endSelector != null) context.registerTimer(endSelector.applyAsLong(key));
+    if (storedMask == 0) end.registerTimer(key, context);
     context.emitRecord(
         Pane.createUntimed(key, aggregate.createIncrement(firstCountIndex, addedMask)));
   }
@@ -52,6 +50,7 @@ public final class DistinctValueOperator<K, V, A>
   public void processTimer(
       long timestamp,
       KeyedContext<KeyAndValue<K, V>, Pane<K, CountingAggregate.Accumulator<A>>> context) {
+    end.checkTimer(context.getKey().key(), timestamp);
     maskState.clearValue();
   }
 }

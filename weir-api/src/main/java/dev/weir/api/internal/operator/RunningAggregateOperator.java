@@ -6,8 +6,6 @@ import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import java.util.function.BiFunction;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Merges partial accumulators into one for each key. */
 public final class RunningAggregateOperator<K, A, R> extends UpsertOperator<K, Pane<K, A>, R> {
@@ -17,13 +15,14 @@ public final class RunningAggregateOperator<K, A, R> extends UpsertOperator<K, P
 
   public RunningAggregateOperator(
       StateRegistry registry,
-      @Nullable ToLongFunction<? super K> endSelector,
+      GroupEnd<K> end,
       AggregateFunction<?, A> aggregate,
       BiFunction<? super K, ? super A, ? extends R> function) {
-    super(endSelector);
+    super(end);
     this.aggregate = aggregate;
     this.function = function;
-    accumulatorState = registry.declareValueState("accumulator", aggregate.getAccumulatorCodec());
+    accumulatorState =
+        registry.declareValueState("accumulator", end.wrapCodec(aggregate.getAccumulatorCodec()));
   }
 
   @Override

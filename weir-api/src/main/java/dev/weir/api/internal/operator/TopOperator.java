@@ -7,8 +7,6 @@ import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
 import java.util.List;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the first {@code maxCount} records of each key. A record's time stands for its score. */
 public final class TopOperator<K, T, R> extends UpsertOperator<K, Pane<K, RecordBatch>, R> {
@@ -24,15 +22,17 @@ public final class TopOperator<K, T, R> extends UpsertOperator<K, Pane<K, Record
 
   public TopOperator(
       StateRegistry registry,
-      @Nullable ToLongFunction<? super K> endSelector,
+      GroupEnd<K> end,
       Codec<T> codec,
       int maxCount,
       GroupedStream.RankFunction<? super K, ? super T, ? extends R> function) {
-    super(endSelector);
+    super(end);
     this.maxCount = maxCount;
     this.function = function;
     summaryState = registry.declareValueState("summary", Summary.class);
-    buffer = new RecordBuffer<>(registry, "records", "top[count=" + maxCount + "]", codec);
+    buffer =
+        new RecordBuffer<>(
+            registry, "records", end.getSchema() + ":top[count=" + maxCount + "]", codec);
   }
 
   @Override

@@ -2,21 +2,16 @@ package dev.weir.api.internal.operator;
 
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
-import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Emits the rows of each changed key once in a checkpoint, and removes a key's state at its end.
  * Its output may lead only to upsert streams, because it also repeats rows for a new sink.
  */
 public abstract class UpsertOperator<K, T, R> implements KeyedFunction<K, T, R> {
-  private final @Nullable ToLongFunction<? super K> endSelector;
+  private final GroupEnd<K> end;
 
-  /**
-   * @param endSelector returns the time at which a key expires; null if keys never do
-   */
-  UpsertOperator(@Nullable ToLongFunction<? super K> endSelector) {
-    this.endSelector = endSelector;
+  UpsertOperator(GroupEnd<K> end) {
+    this.end = end;
   }
 
   /** Emits the current key's rows, if it has state. */
@@ -25,13 +20,13 @@ public abstract class UpsertOperator<K, T, R> implements KeyedFunction<K, T, R> 
   abstract void clearState();
 
   final void recordChange(boolean isNewKey, KeyedContext<K, R> context) {
-    if (isNewKey && endSelector != null)
-      context.registerTimer(endSelector.applyAsLong(context.getKey()));
+    if (isNewKey && end.isBounded()) end.registerTimer(context.getKey(), context);
     context.requestCheckpointCallback();
   }
 
   @Override
   public final void processTimer(long timestamp, KeyedContext<K, R> context) {
+    end.checkTimer(context.getKey(), timestamp);
     boolean isChanged = !context.requestCheckpointCallback();
     if (isChanged || context.isSavedKeyPending()) emitRows(context);
     clearState();
