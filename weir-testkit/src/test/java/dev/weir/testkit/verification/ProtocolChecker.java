@@ -26,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +65,8 @@ final class ProtocolChecker {
 
   /** The saved checkpoints that the sink does not have, oldest first. */
   private final Queue<CheckpointManifest> unpublished = new ArrayDeque<>();
+
+  private final Set<Long> lastCheckpoints = new HashSet<>();
 
   /** Checks the publications instead of this class, if the job has several sinks. */
   private SinksChecker sinksChecker;
@@ -205,7 +208,7 @@ final class ProtocolChecker {
         attempt.placement);
     savedCommits.add(manifest.createCommitRecord(epoch));
     if (sinksChecker != null) {
-      sinksChecker.checkSave(manifest);
+      sinksChecker.checkSave(manifest, lastCheckpoints.contains(manifest.checkpoint()));
       return;
     }
     unpublished.add(manifest);
@@ -240,6 +243,7 @@ final class ProtocolChecker {
     } else if (hasPrefix(frame, TRIGGER)) {
       Command.Trigger trigger = (Command.Trigger) MessageCodec.COMMANDS.decodeMessage(frame);
       if (!isOwnAttempt(trigger.attempt())) return;
+      if (trigger.isLast()) lastCheckpoints.add(trigger.checkpoint());
       long epoch = trigger.attempt().epoch();
       long firstEpoch = epochsByCheckpoint.computeIfAbsent(trigger.checkpoint(), _ -> epoch);
       checkThat(

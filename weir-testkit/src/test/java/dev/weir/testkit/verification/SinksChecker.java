@@ -45,10 +45,12 @@ final class SinksChecker {
     sink.setPublicationObserver(output::checkPublication);
   }
 
-  void checkSave(CheckpointManifest manifest) {
+  /** Only the last checkpoint of a planned change, {@code isLast}, may exceed a full backlog. */
+  void checkSave(CheckpointManifest manifest, boolean isLast) {
     savedByCheckpoint.put(
         manifest.checkpoint(), new Saved(manifest, model.advanceTo(asComplete(manifest))));
-    checkBacklogs(manifest.shape().getOutput());
+    OutputShape shape = manifest.shape().getOutput();
+    if (!(isLast && shape.combinesCheckpoints())) checkBacklogs(shape);
     if (!manifest.backlog().isEmpty())
       loop.getTrace().countEvent("backlog in a manifest", manifest.checkpoint());
   }
