@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -330,6 +331,16 @@ public final class BrokerClient implements AutoCloseable {
   /** Lets {@link #executeOnAnyBroker} try {@code brokers}, which another client has discovered. */
   public void setKnownBrokers(List<Node> brokers) {
     knownBrokers = brokers;
+  }
+
+  /**
+   * Like {@link #setKnownBrokers}, in a random order. All workers open their readers at once, and a
+   * connection that overflows one broker's accept queue takes a second longer.
+   */
+  public void shuffleKnownBrokers(List<Node> brokers) {
+    List<Node> shuffled = new ArrayList<>(brokers);
+    Collections.shuffle(shuffled);
+    setKnownBrokers(shuffled);
   }
 
   /** Makes this client expect {@code clusterId} in place of the id in its {@link ClusterView}. */

@@ -12,8 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -69,6 +72,22 @@ class ClusterViewTest {
           .hasMessageContainingAll(OWN_ID, "belongs to cluster");
     }
     assertThat(location.cluster().listBrokers()).isEmpty();
+  }
+
+  @Test
+  void spreadsFirstRequestsOverKnownBrokers() throws IOException {
+    List<Node> brokers =
+        IntStream.range(0, 3).mapToObj(id -> new Node(id, "127.0.0.1", 1 + id)).toList();
+    Set<Node> firstBrokers = new HashSet<>();
+    try (BrokerClient client =
+        new BrokerClient(
+            createUnreachableLocation(cluster.getBootstrapServers()), KafkaClientConfig.EMPTY)) {
+      for (int count = 0; count < 200; count++) {
+        client.shuffleKnownBrokers(brokers);
+        firstBrokers.add(client.listOtherBrokers(Node.noNode()).getFirst());
+      }
+    }
+    assertThat(firstBrokers).containsExactlyInAnyOrderElementsOf(brokers);
   }
 
   @Test

@@ -148,7 +148,7 @@ final class TopicInspector {
       entry = MetadataCache.PROCESS.addEntry(location, describeTopic(positions), nowMillis);
     }
     usedEntry = entry;
-    client.setKnownBrokers(entry.metadata().brokers());
+    client.shuffleKnownBrokers(entry.metadata().brokers());
     location
         .cluster()
         .recordBrokers(entry.metadata().identity().clusterId(), entry.metadata().brokers());
