@@ -50,3 +50,9 @@ One sixteenth of it runs first, with the same state on each worker, to size the 
 
 At one sixteenth of the size, with 8 workers and the same state on each, all 158.8 million records were verified and every target was met. The worst lags were 2.1 s steady and in a rolling restart, 3.9 s at a close, 2.6 s through a silent worker,
 9.0 s in the backfill, 1.9 s in an upgrade, and 18.9 s for a start on empty disks. That suggests that the misses at full size come from waiting for the slowest of many machines, not from the state of each.
+
+## The question after the changes to credit and publication
+
+The sources now keep their credit through a backfill, and the brokers replicate half the bytes. Both changes answer misses that appeared only at full size: one sixteenth of it met every target.
+
+**At full state, do the storm, the cache refill, the silent worker and the planned changes now meet their targets, and what do a drain, a silent leader and a rescale cost?**

@@ -79,3 +79,12 @@ The last took 33 minutes. A large drift keeps many windows open, and each checkp
 ### Flink in setting B
 
 Flink 2.2.1 with its heap backend kept up with 2 million events/s on 12.4 cores, without aged state. None of its checkpoints under load completed, because the pair of the dead store server refused writes. So this gives no lag and no valid cost.
+
+## The third series
+
+Recovery, the planned switch, the cache refill and the publication were all redesigned after the second series, which missed most targets.
+
+**Do the lag targets hold now on 200 one-core workers with 30 GB of state, and which phase causes each miss?**
+
+One machine cannot answer that: the cost here is the messages between 200 processes on single cores, and each phase waits for the slowest of them.
+`deploy/hosts/test-scale.conf` has the schedule.

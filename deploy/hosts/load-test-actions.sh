@@ -17,6 +17,7 @@ run_job_command() {
 
 run_savepoint_action() { run_job_command savepoint; }
 run_upgrade_action() { run_job_command upgrade "${@:2}"; }
+run_rescale_action() { run_job_command rescale --parallelism "$2"; }
 run_stop_action() { run_job_command stop; }
 
 is_lag_below() { tail -n 1 "$LOG_DIRECTORY/lag.txt" | awk -F '[ =]' -v limit="$1" '{ exit !($6 < limit) }'; }
@@ -41,15 +42,45 @@ end_service() {
   while is_service_running "$2"; do sleep 0.1; done
 }
 
-# The worker with the given index is silent until the action "return".
-run_silence_action() { if is_worker_in_range "$2" $(($2 + 1)); then signal_service STOP worker; fi; }
+# The worker with the given index falls silent during its next checkpoint, until the action "return".
+run_silence_action() {
+  is_worker_in_range "$2" $(($2 + 1)) || return 0
+  grep -q 'timeline - snapshot_taken.* stage=2' < <(timeout 5 tail -n 0 -f "$LOG_DIRECTORY/worker.log") || true
+  signal_service STOP worker
+}
+
+pause_service() {
+  signal_service STOP "$1"
+  sleep "$FAULT_SECONDS"
+  signal_service CONT "$1"
+}
+
+# The leader is silent for FAULT_SECONDS.
+run_silence-leader_action() {
+  has_role coordinator || return 0
+  if curl --silent --fail --output /dev/null --cacert "$CREDENTIALS_DIRECTORY/ca.pem" "https://$host:$HTTP_PORT/health/leader"; then
+    pause_service coordinator
+  fi
+}
+
+# The store server with the given index is silent for FAULT_SECONDS.
+run_silence-store_action() { if [[ $host == "${MINIO_HOSTS[$2]}" ]]; then pause_service minio; fi; }
+
+# The worker with the given index runs for 10 ms of every 200 ms, for FAULT_SECONDS.
+run_slow_action() {
+  is_worker_in_range "$2" $(($2 + 1)) || return 0
+  while ((EPOCHSECONDS < start_epoch_seconds + $1 + FAULT_SECONDS)); do
+    signal_service STOP worker
+    sleep 0.19
+    signal_service CONT worker
+    sleep 0.01
+  done
+}
 
 run_return_action() { if has_role worker; then signal_service CONT worker; fi; }
 
-# The given number of workers, from the last index, fall silent together.
-run_lose_action() {
-  if is_worker_in_range $((${#WORKER_HOSTS[@]} - $2)) ${#WORKER_HOSTS[@]}; then signal_service STOP worker; fi
-}
+# The workers from the first given index up to, but without, the second one fall silent together.
+run_lose_action() { if is_worker_in_range "$2" "$3"; then signal_service STOP worker; fi; }
 
 # A rolling restart of all workers, which keep their disks.
 run_restart_action() {
