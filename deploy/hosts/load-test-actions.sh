@@ -82,9 +82,9 @@ run_return_action() { if has_role worker; then signal_service CONT worker; fi; }
 # The workers from the first given index up to, but without, the second one fall silent together.
 run_lose_action() { if is_worker_in_range "$2" "$3"; then signal_service STOP worker; fi; }
 
-# A rolling restart of all workers, which keep their disks.
+# A rolling restart of the given number of workers, or of all. They keep their disks.
 run_restart_action() {
-  has_role worker || return 0
+  is_worker_in_range 0 "${2:-${#WORKER_HOSTS[@]}}" || return 0
   local group_index=$(($(find_worker_index) / RESTART_GROUP_SIZE))
   sleep_until $(($1 + group_index * RESTART_INTERVAL_SECONDS))
   signal_service CONT worker
