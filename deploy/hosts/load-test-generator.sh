@@ -50,8 +50,10 @@ generate_segment() {
     ((++storm_index))
   done
   sleep_until "$1"
+  # The rate makes up for the start-up times of earlier segments.
+  local seconds=$((start_epoch_seconds + $2 - EPOCHSECONDS))
   generate_rounds "${flags[@]}" --first-round "$(compute_round "$1")" --rounds "$round_count" \
-    --rate $((METER_COUNT * round_count / ($2 - $1))) \
+    --rate $((METER_COUNT * round_count / (seconds > 0 ? seconds : 1))) \
     --shard "$(find_host_index "${GENERATOR_HOSTS[@]}")" --shards "${#GENERATOR_HOSTS[@]}"
 }
 
