@@ -1,6 +1,6 @@
 # Short checkpoints on 200 workers
 
-docs/capacity.md describes the cluster and the load. The first series had MinIO with 3 + 1 erasure coding. At 4bcc293, without aged state, the worst steady lag at a 1 s interval was about 6 s, and 11 to 12 s through a silent worker.
+The cluster has 200 one-core workers, 512 tasks, 3 million meters, 200,000 events/s, 31 GB of state, 12 brokers and 8 MinIO servers. The first series had MinIO with 3 + 1 erasure coding. At 4bcc293, without aged state, the worst steady lag at a 1 s interval was about 6 s, and 11 to 12 s through a silent worker.
 All runs below are one job, which was aged at 52558b3 and restarted on newer builds. Each run has all redesigns that had landed, so none isolates a gain.
 `weir verify` accepted its 2,688 commits, 402,588,440 records and 386,595,126 rows.
 
@@ -44,17 +44,32 @@ Settings A and B ran at the same time on separate machines, without the JVM's st
 | A, one of each fault, 7 minutes | db4b179 | Worker 5.6 and 4.1, leader 7.5 and 5.8, store server 5.1, slow worker 8.3, a loss every 5 s for 40 s 6.4. The broker's 20.6 was a fault of `weir lag` |
 | A 1 | db4b179 | Steady 5.0, close 3.8. Every sample above 2.8 belongs to a lost ZooKeeper server or to silent workers. Two of those, silent for under 2 s at the same moment, came back; a pause of their host is only a guess |
 | A 2, directly after it | db4b179 | Steady 2.2, close 2.7. No recovery |
-| A, faults, 28 minutes before run 3 and 6 after it | 8ff9179, then 019298e through a rolling restart | The table in docs/capacity.md |
+| A, faults, 28 minutes before run 3 and 6 after it | 8ff9179, then 019298e through a rolling restart | The next table |
 | A 3, the 14 minutes after the last rolling restart | 019298e | Steady 4.1 and 3.3 at two lost machines, and otherwise 2.8; close 3.6. It began on 201 workers and ended on 199 |
 
 All of A was one job. `weir verify` accepted its 4,520 commits, 1,045,586,569 records and 1,044,786,703 rows.
 
-**Fault runs that docs/capacity.md leaves out.** The job began that part with a deadlock (launcher.md), so the first worker, leader and store faults met a backlog of 62 to 101 s.
+| Case | Worst lag, s | Target, s |
+| --- | --- | --- |
+| Steady | 5.0, 2.2, 4.1 | 2.5: **missed twice** |
+| Close | 3.8, 2.7, 3.6 | 4 |
+| A worker is silent and loses its disk | 5.2, 4.6, 4.9 | 5: **missed once** |
+| Ten workers are lost, and all disk caches are empty | 20.2, 26.4, 15.4 | 10: **missed** |
+| The leader is silent | 7.7, 22.7, 7.1 | 6: **missed** |
+| A worker runs 5% of the time | 8.3, 10.0, 8.5 | 12 |
+| A store server is frozen for 18 to 20 s: with full caches; while they refill | 5.1; 21.2, 21.1, 21.2 | 8: **missed** in a refill |
+| A broker is frozen for 18 s; Kafka fences it after 3 s | 9.9, 8.6, 6.4 | Kafka's failover plus 3: **missed** |
+| A worker is lost every 5 s for 3 minutes | 24.2, 25.2, 32.5 | 10: **missed** |
+| An upgrade to a new jar | 5.5, 4.9, 6.3 | 8 |
+| A rescale by 6 to 13% | 12.7, 16.8, 16.8 | 8: **missed** |
+| All workers restart, 12 at a time, every 7 s and every 17 s | 67, 50 | 8: **missed** |
+
+**Fault runs that this table leaves out.** The job began that part with a deadlock (launcher.md), so the first worker, leader and store faults met a backlog of 62 to 101 s.
 The second three fell into the backlog of the first rolling restart, and gave 67, 61 and 21 s. All three were then repeated three times. One slow worker had no tasks, and cost nothing, so the table has the figure of db4b179 instead.
 For empty caches, the files were deleted under the running workers, 45 s apart; the last time only nine of the ten victims still existed.
 After the first rolling restart, the other two were replaced by one at a slower pace, to learn whether the pace was the cause. It was not. A restart of one worker at a time, a slow disk and a slow link were not run.
 
-### What limits it now
+### What limited the second series
 
 - **Cold workers.** A joining worker loads the job and opens its links, but its first restore and checkpoint still load classes and run interpreted. Traces show 4.3 to 5.0 s for loading state that takes a median of 45 ms,
   3 s for opening sources, 4 to 6 s for the first save and 11 s for a first write to Kafka. Under a loss every 5 s the lag stayed between 4 and 11 s for 20 to 32 losses, and then rose at a restore that took over 4.7 s.
@@ -88,3 +103,26 @@ Recovery, the planned switch, the cache refill and the publication were all rede
 
 One machine cannot answer that: the cost here is the messages between 200 processes on single cores, and each phase waits for the slowest of them.
 `deploy/hosts/test-scale.conf` has the schedule.
+
+### The answer, at a7781eba
+
+[docs/capacity.md](../docs/capacity.md#200-one-core-workers) has the table. `weir verify` accepted 597 commits, 173,377,698 records and 182,666,156 rows. The generator's three segments took 152, 121 and 481 s for 150, 120 and 480.
+No recovery was without a fault or a command. The closes, the backfills, the frozen store server and the rescales met their targets; the other cases missed at least once.
+
+**The schedule was shortened,** which makes some cases harder and others easier than their definitions:
+
+- Faults came 12 to 35 s apart. A backfill lasted 30 s instead of 5 minutes, and the longest steady phase 30 s.
+- The load skipped about 13 minutes of event time after each close, to reach the next one. Each of the three closes had 3.2 million rows.
+- The first upgrade took 36 s and the next 23 s, so the leader refused the second of three upgrades and the first of three rescales. Of the two rescales, only the second is by a quarter.
+- Lost thirds returned after 17 s, and the next third left 18 s later, before the tasks had moved back. The rolling restart ran once, in 108 s instead of 10 minutes, and began 18 s after the last return. Its figure leaves out its first 10 s, which belong to that loss.
+
+| Miss | Cause, from the timeline | Change since, not run here |
+| --- | --- | --- |
+| Silent worker, slow worker and silent leader | The first trigger came 0.7 to 1.0 s after the restore. A few readers waited 1.0 s for a connection to the first bootstrap broker; an overflow of its listen queue is inferred from the timing | The test brokers have a longer queue |
+| Silent leader | The new term began after 1.3 s, and a cold standby took 0.3 to 0.9 s more to deploy. The first time, fencing the sink ended 1.8 s after the restore | |
+| Slow worker | It was excluded 3.7 and 4.8 s after the last saved trigger. The second one kept its tasks, and had the least lag | |
+| Upgrade | The switch took under 1 s. Before it, each worker verified the savepoint with about 250 reads of 8 KB, 50 or more at once. The store answered after 4 to 5 s, live uploads took up to 7.8 s, and checks were repeated on other workers after 2 s | The checks are limited over the whole cluster |
+| A third of the workers | Loading the moved state took 2.1 to 2.5 s, and the first alignment 3 to 7 s, with small reads from the store | |
+| Rolling restart | 94 of 108 and all of 98 targets had not loaded their tasks after the 5 s of a warm-up. Two of the six switches had not ended when their workers exited 10 s after SIGTERM, so they became rollbacks | |
+
+**A wrong guess:** the import of 30 GB was expected to take one minute, as its 2,500 CPU-seconds suggest. Its build step took over 8, because 512 ranges each read from the rows of 200 shards, and the eight store servers were the limit. Fewer shards would have been faster.
