@@ -2,14 +2,71 @@
 
 **Question.** Do general jobs, written with derived codecs and built-in windows, reach twice Flink's events per CPU-second?
 
-## Method
+## All queries beside Flink SQL
 
-`taskset -c 26-31 benchmarks/nexmark/compare --concurrent`, on a shared 32-vCPU AMD EPYC guest with a load average of 30 to 90. Both
+Query 12 needs processing time. The other 22 have no keyed function. They differ from Nexmark's Flink suite as follows:
+
+- Queries 4, 6 and 9 use an interval join where Flink keeps all events. Queries 4 and 6 count an auction when it closes, and Flink updates them with each bid. The final rows are equal.
+- Weir writes upserts every 10 s, and Flink after each mini-batch of at most 2 s.
+- Query 10 has its day and minute as columns, because no sink of Weir partitions files. Query 13 reads a constant map, because a reference table needs a keyed function. Flink does the same in both.
+- `queries.sql` names the other differences. Events now have Nexmark's strings and sizes, so the figures further down are not comparable.
+
+Flink 2.2.1 has the suite's settings, with mini-batches, split distinct aggregates and a checkpoint every 3 minutes, but the heap backend with 10 GiB. Weir checkpoints every 10 s. Timed runs discard their rows.
+
+`benchmarks/nexmark/compare --skip-checksums --runs 1` ran three times at `8a57314b`, on an otherwise idle 32-vCPU AMD EPYC guest: 11 queries at once, each on its own 3 vCPUs (2 for queries 0 and 2), with the engines in turn.
+The figures are CPU seconds of the whole process, as median and range. Start-up and compilation take about 4 to 8 s in Weir and 20 to 30 s in Flink SQL, so the marginal ratio subtracts a run over a tenth of the events.
+Growth is Weir's time over that of the tenth.
+
+| Query | Million events | Weir | Flink | Ratio | Marginal ratio | Growth |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 100 | 10 (10 to 12) | 106 (104 to 114) | 10.4 | 13.2 | 2.4 |
+| 1 | 100 | 12 (11 to 14) | 122 (119 to 127) | 9.9 | 13.1 | 2.5 |
+| 2 | 100 | 10 (9 to 10) | 100 (90 to 118) | 10.2 | 13.5 | 2.4 |
+| 3 | 100 | 24 (20 to 25) | 80 (77 to 86) | 3.4 | 3.2 | 3.1 |
+| 4 | 20 | 58 (54 to 59) | 126 (116 to 136) | 2.2 | 2.0 | 4.5 |
+| 5 | 40 | 31 (30 to 32) | 134 (123 to 145) | 4.4 | 4.4 | 3.3 |
+| 6 | 20 | 54 (54 to 60) | 135 (117 to 140) | 2.5 | 2.2 | 4.1 |
+| 7 | 20 | 7 (7 to 7) | 211 (192 to 230) | 28.5 | 58.0 | 1.7 |
+| 8 | 100 | 17 (16 to 19) | 90 (82 to 92) | 5.4 | 6.6 | 2.2 |
+| 9 | 10 | 54 (49 to 55) | 104 (90 to 121) | 1.9 | 1.6 | 4.3 |
+| 10 | 50 | 13 (12 to 14) | 82 (75 to 88) | 6.4 | 7.6 | 2.5 |
+| 11 | 40 | 15 (12 to 17) | 137 (132 to 156) | 8.9 | 11.0 | 2.4 |
+| 13 | 100 | 13 (12 to 14) | 113 (101 to 121) | 8.8 | 10.8 | 2.7 |
+| 14 | 50 | 13 (12 to 13) | 73 (67 to 76) | 5.7 | 6.4 | 2.7 |
+| 15 | 30 | 31 (29 to 31) | 130 (130 to 146) | 4.3 | 4.4 | 3.4 |
+| 16 | 5 | 31 (29 to 32) | 138 (129 to 147) | 4.5 | 5.0 | 2.7 |
+| 17 | 40 | 23 (21 to 24) | 108 (101 to 115) | 4.8 | 6.0 | 2.5 |
+| 18 | 15 | 28 (27 to 31) | 88 (85 to 96) | 3.1 | 3.4 | 2.8 |
+| 19 | 15 | 62 (59 to 66) | 92 (91 to 110) | 1.5 | 1.2 | 5.0 |
+| 20 | 10 | 38 (38 to 40) | 86 (79 to 93) | 2.2 | 2.0 | 3.7 |
+| 21 | 30 | 24 (22 to 31) | 115 (109 to 118) | 4.9 | 5.1 | 3.6 |
+| 22 | 40 | 18 (17 to 19) | 88 (74 to 94) | 4.9 | 4.8 | 3.6 |
+| 3, DataStream | 100 | 24 | 28 (25 to 36) | 1.2 | 0.9 | |
+| 5, DataStream | 40 | 31 | 64 (63 to 64) | 2.1 | 1.8 | |
+| 8, DataStream | 100 | 17 | 28 (25 to 30) | 1.7 | 1.7 | |
+| 11, DataStream | 40 | 15 | 51 (48 to 52) | 3.3 | 3.0 | |
+
+A time limit ended one run each of Flink's query 7 and of its DataStream query 5. Flink's plan for query 7 keeps every bid, and Weir's one maximum, so that ratio compares plans.
+
+- **Queries 9 and 19 miss the target of 2.** Query 19 has a flat profile: a quarter encodes the strings of bids, half of which then lose; a fifth updates the lists; a tenth emits rows.
+  Another fifth of its CPU time is the kernel's. Query 9 stores every bid for the watermark's delay, and then deletes it.
+- **Against the DataStream programs, queries 3 and 8 now miss it too,** after 2.5 for both with 600 million smaller events. The runs are a sixth as long, and the generator alone takes a third of query 3's samples.
+  Query 3 also lost its hand-written join, which stored only the ids of waiting auctions, as the DataStream program still does. The shares of these causes were not measured.
+- Flink's query 16 did not finish 20 million events in 1,970 CPU seconds with a heap of 6 GiB, so it runs 5 million.
+
+## Through kills and rescales
+
+`benchmarks/nexmark/check --events 3000000` ran all 22 queries with 4 MiB of state memory. Each was killed four times, query 2 twice, and resumed at another parallelism from 1 to 5. All rows equalled the model's.
+By their row counts, queries 18 and 19 keep about 170 and 250 MB. Query 7 keeps only a few rows, so its state fits into any memory.
+
+## Method of the first four queries
+
+An earlier `benchmarks/nexmark/compare`, on a shared 32-vCPU AMD EPYC guest with a load average of 30 to 90. Both
 engines ran at once, each as one JVM (Temurin 25) on 3 cores with parallelism 3, and swapped cores between runs. They share the event
 generator (100,000 events per second of event time), checkpoint every 10 s, and fold their rows into a checksum. CPU time is the whole process's.
 
 Flink 2.2.1 uses the DataStream API with its built-in windows, incremental aggregates, tuples, object reuse, the heap backend and ParallelGC.
-Its windows have neither panes nor pre-aggregation; Flink SQL, which has both, was not measured.
+Its windows have neither panes nor pre-aggregation; Flink SQL has both.
 
 ## First results
 

@@ -29,8 +29,8 @@ Random faults found nothing. Three of the finds came from one question: which ac
 | An upgrade from an inner to a left join, or with an added `filterRows`, was accepted and left wrong rows | Fixed by 02c02772; test repeated |
 | Adding or dropping an unrelated source reversed ties in saved state, even within one partition | Fixed by 3d9170d8; test repeated |
 | An asynchronous call before `writeUpserts` halted a start from a savepoint | Fixed by 375493eb; test repeated |
-| After an upgrade that postpones the end of `groupUntil`, or removes it, a total of 305 was written as 5 | Found at d926abc0 |
-| An erasure in `selectTop` demands `withDeletes`, and then writes no delete; later ranks mix with the old ones | Found at d926abc0 |
+| After an upgrade that postpones the end of `groupUntil`, or removes it, a total of 305 was written as 5 | Fixed by 1cb834af |
+| An erasure in `selectTop` demands `withDeletes`, and then writes no delete; later ranks mix with the old ones | Fixed by 1cb834af |
 | Kafka's JSON converter sends a column's default instead of null, unless it has `replace.null.with.default=false` | A setting for the manual |
 
 Not tested: a power loss of unsynced topics, SASL, a changed cluster id, a real managed service, change streams from files or into Kafka and Iceberg, idle partitions in joins, and rates above 2,000 records/s except in a backlog.
