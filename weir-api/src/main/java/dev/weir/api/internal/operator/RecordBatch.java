@@ -56,7 +56,7 @@ public final class RecordBatch {
   private static final int FULL_BATCH_BYTES = 8 << 10;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** For each record: its length as an int, the record, its {@link EntryKey} and its lead. */
+  /** For each record: its length as an int, the record, its {@link BufferKey} and its lead. */
   private final ByteArrayOutput bytes;
 
   private RecordBatch(ByteArrayOutput bytes) {
@@ -83,15 +83,16 @@ public final class RecordBatch {
     bytes.truncateTo(0);
     bytes.writeInt(endOffset - Integer.BYTES);
     bytes.reserveBytes(endOffset - Integer.BYTES);
-    EntryKey key = EntryKey.createFirst(time);
+    BufferKey key = BufferKey.createFirst(time);
     if (ordersTies) {
       String source = OperatorRuntime.fromContext(context).getSourceName();
       boolean hasFixedOrder = !source.isEmpty() && context.getOffset() >= 0;
       long hash = hasFixedOrder ? 0 : hashBytes(bytes.getArray(), endOffset);
       key =
-          new EntryKey(time, source, context.getPartition() + 1L, context.getOffset() + 1, hash, 0);
+          new BufferKey(
+              time, source, context.getPartition() + 1L, context.getOffset() + 1, hash, 0);
     }
-    EntryKey.ENCODING.writeKey(key, bytes);
+    BufferKey.ENCODING.writeKey(key, bytes);
     bytes.writeSignedVarLong(time - context.getRecordWatermark());
     return new RecordBatch(bytes);
   }
@@ -122,7 +123,7 @@ public final class RecordBatch {
       int length = input.readInt();
       int offset = input.getPosition();
       input.setPosition(offset + length);
-      EntryKey key = EntryKey.ENCODING.readKey(input);
+      BufferKey key = BufferKey.ENCODING.readKey(input);
       records.add(
           new StoredRecord.Encoded<>(
               key, input.readSignedVarLong(), codec, bytes.getArray(), offset, length));

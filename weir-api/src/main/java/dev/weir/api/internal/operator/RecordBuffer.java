@@ -24,9 +24,9 @@ final class RecordBuffer<T> {
   }
 
   private final Codec<T> codec;
-  private final OrderedState<EntryKey, StoredRecord<T>> entries;
+  private final OrderedState<BufferKey, StoredRecord<T>> entries;
 
-  /** Above the {@link EntryKey#index} of all entries, and absent while there are none. */
+  /** Above the {@link BufferKey#index} of all entries, and absent while there are none. */
   private final ValueState<Long> nextIndexState;
 
   /** An upgrade that changes {@code parameters} is refused. */
@@ -34,7 +34,7 @@ final class RecordBuffer<T> {
     this.codec = codec;
     entries =
         registry.declareOrderedState(
-            name, EntryKey.ENCODING, StoredRecord.createCodec(parameters, codec));
+            name, BufferKey.ENCODING, StoredRecord.createCodec(parameters, codec));
     nextIndexState = registry.declareValueState(name + "-next-index", Codecs.LONG);
   }
 
@@ -46,7 +46,7 @@ final class RecordBuffer<T> {
   void addRecords(List<StoredRecord.Encoded<T>> records) {
     if (records.isEmpty()) return;
     long index = nextIndexState.getValueOrDefault(0L);
-    List<OrderedState.Entry<EntryKey, StoredRecord<T>>> added = new ArrayList<>(records.size());
+    List<OrderedState.Entry<BufferKey, StoredRecord<T>>> added = new ArrayList<>(records.size());
     for (StoredRecord.Encoded<T> record : records)
       added.add(new OrderedState.Entry<>(record.key.withIndex(index++), record));
     nextIndexState.setValue(index);
@@ -68,8 +68,8 @@ final class RecordBuffer<T> {
 
   void forEachRecord(long firstTime, long lastTime, Visitor<T> visitor) {
     entries.scanRange(
-        EntryKey.createFirst(firstTime),
-        EntryKey.createAfter(lastTime),
+        BufferKey.createFirst(firstTime),
+        BufferKey.createAfter(lastTime),
         (key, record) -> {
           visitor.visitRecord(key.time(), record);
           return true;
@@ -77,7 +77,7 @@ final class RecordBuffer<T> {
   }
 
   boolean hasRecord(long firstTime, long lastTime) {
-    var entry = entries.getCeilingEntry(EntryKey.createFirst(firstTime));
+    var entry = entries.getCeilingEntry(BufferKey.createFirst(firstTime));
     return entry != null && entry.key().time() <= lastTime;
   }
 
@@ -89,7 +89,7 @@ final class RecordBuffer<T> {
 
   /** Returns the last record with a time of at most {@code lastTime}, and removes all before it. */
   @Nullable T retainLastThrough(long lastTime) {
-    var entry = entries.getFloorEntry(EntryKey.createLast(lastTime));
+    var entry = entries.getFloorEntry(BufferKey.createLast(lastTime));
     if (entry == null) return null;
     entries.removeRange(null, entry.key());
     return entry.value().decodeRecord();
@@ -97,7 +97,7 @@ final class RecordBuffer<T> {
 
   /** Removes the last {@code count} records, not all, and returns the time of the new last one. */
   long removeLastRecords(int count) {
-    List<EntryKey> keys = new ArrayList<>(count + 1);
+    List<BufferKey> keys = new ArrayList<>(count + 1);
     entries.scanRangeDescending(null, null, (key, _) -> keys.add(key) && keys.size() <= count);
     entries.removeRange(keys.get(count - 1), null);
     return keys.get(count).time();
@@ -105,7 +105,7 @@ final class RecordBuffer<T> {
 
   void removeThrough(long lastTime) {
     if (nextIndexState.getValue() == null) return;
-    entries.removeRange(null, EntryKey.createAfter(lastTime));
+    entries.removeRange(null, BufferKey.createAfter(lastTime));
     if (entries.isEmpty()) nextIndexState.clearValue();
   }
 }

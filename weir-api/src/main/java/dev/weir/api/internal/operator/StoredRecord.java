@@ -24,7 +24,7 @@ sealed interface StoredRecord<T> {
 
   /** A record of a batch, which is decoded only if an operator needs its fields. */
   final class Encoded<T> implements StoredRecord<T> {
-    final EntryKey key;
+    final BufferKey key;
     private final long lead;
     private final Codec<T> codec;
     private final byte[] bytes;
@@ -32,7 +32,7 @@ sealed interface StoredRecord<T> {
     private final int length;
     private @Nullable T record;
 
-    Encoded(EntryKey key, long lead, Codec<T> codec, byte[] bytes, int offset, int length) {
+    Encoded(BufferKey key, long lead, Codec<T> codec, byte[] bytes, int offset, int length) {
       this.key = key;
       this.lead = lead;
       this.codec = codec;

@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param source the source's name, which no upgrade changes for a saved record; or empty
  * @param index ascends with the arrival of the records whose other components are equal
  */
-record EntryKey(long time, String source, long partition, long offset, long hash, long index)
-    implements Comparable<EntryKey> {
+record BufferKey(long time, String source, long partition, long offset, long hash, long index)
+    implements Comparable<BufferKey> {
   /**
    * Writes the source as ASCII and a zero, and each unsigned number as its byte count and its
    * big-endian bytes.
    */
-  static final KeyEncoding<EntryKey> ENCODING =
+  static final KeyEncoding<BufferKey> ENCODING =
       new KeyEncoding<>() {
         @Override
-        public void writeKey(EntryKey key, BinaryOutput output) {
+        public void writeKey(BufferKey key, BinaryOutput output) {
           KeyEncoding.LONG.writeKey(key.time, output);
           for (int index = 0; index < key.source.length(); index++)
             output.writeByte(key.source.charAt(index));
@@ -33,8 +33,8 @@ record EntryKey(long time, String source, long partition, long offset, long hash
         }
 
         @Override
-        public EntryKey readKey(BinaryInput input) {
-          return new EntryKey(
+        public BufferKey readKey(BinaryInput input) {
+          return new BufferKey(
               KeyEncoding.LONG.readKey(input),
               readName(input),
               readUnsigned(input),
@@ -50,22 +50,22 @@ record EntryKey(long time, String source, long partition, long offset, long hash
       };
 
   /** Returns the lowest key of {@code time}. */
-  static EntryKey createFirst(long time) {
-    return new EntryKey(time, "", 0, 0, 0, 0);
+  static BufferKey createFirst(long time) {
+    return new BufferKey(time, "", 0, 0, 0, 0);
   }
 
   /** Returns a key above all of {@code time}. A name has only ASCII characters below DEL. */
-  static EntryKey createLast(long time) {
-    return new EntryKey(time, "\177", 0, 0, 0, 0);
+  static BufferKey createLast(long time) {
+    return new BufferKey(time, "\177", 0, 0, 0, 0);
   }
 
   /** Returns the lowest key after all of {@code time}, or null if there is none. */
-  static @Nullable EntryKey createAfter(long time) {
+  static @Nullable BufferKey createAfter(long time) {
     return time == Long.MAX_VALUE ? null : createFirst(time + 1);
   }
 
   @Override
-  public int compareTo(EntryKey other) {
+  public int compareTo(BufferKey other) {
     if (time != other.time) return Long.compare(time, other.time);
     if (!source.equals(other.source)) return source.compareTo(other.source);
     if (partition != other.partition) return Long.compareUnsigned(partition, other.partition);
@@ -74,8 +74,8 @@ record EntryKey(long time, String source, long partition, long offset, long hash
     return Long.compareUnsigned(index, other.index);
   }
 
-  EntryKey withIndex(long newIndex) {
-    return new EntryKey(time, source, partition, offset, hash, newIndex);
+  BufferKey withIndex(long newIndex) {
+    return new BufferKey(time, source, partition, offset, hash, newIndex);
   }
 
   private static String readName(BinaryInput input) {
