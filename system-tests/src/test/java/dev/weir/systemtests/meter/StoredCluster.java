@@ -3,10 +3,6 @@ package dev.weir.systemtests.meter;
 import static dev.weir.systemtests.meter.MeterCommands.startWeirWithEnvironment;
 
 import dev.weir.runtime.security.ClusterCredentials;
-import dev.weir.runtime.storage.ObjectStores;
-import dev.weir.servers.MinioServer;
-import dev.weir.state.storage.ObjectInfo;
-import dev.weir.state.storage.ObjectStore;
 import dev.weir.systemtests.meter.MeterCommands.Result;
 import dev.weir.systemtests.meter.MeterCommands.WeirProcess;
 import java.io.IOException;
@@ -20,11 +16,10 @@ import java.util.List;
  */
 final class StoredCluster implements AutoCloseable {
   static final String ARCHIVE_NAME = "cluster.zip";
-  static final String SNAPSHOTS = "s3://" + MinioServer.BUCKET + "/stored";
   static final int WORKER_COUNT = 1;
 
   private final Path directory;
-  private final MinioServer minio;
+  private final StoredObjects objects;
 
   /** Starts the store, with the objects that {@code directory} holds, if any. */
   StoredCluster(Path directory, Path serverDirectory) throws IOException {
@@ -34,11 +29,7 @@ final class StoredCluster implements AutoCloseable {
     Path storedSecret = directory.resolve("secret");
     if (!Files.exists(storedSecret)) Files.copy(getSecretFile(), storedSecret);
     Files.write(getSecretFile(), Files.readAllBytes(storedSecret));
-    minio = MinioServer.start(serverDirectory);
-    try (ObjectStore server = openServer();
-        ObjectStore files = openFiles()) {
-      copyObjects(files, server);
-    }
+    objects = new StoredObjects(directory, serverDirectory);
   }
 
   Path getClusterDirectory() {
@@ -57,7 +48,7 @@ final class StoredCluster implements AutoCloseable {
   Result runCommand(Object... arguments) throws IOException, InterruptedException {
     try (WeirProcess process =
         startWeirWithEnvironment(
-            minio.getClientEnvironment(), arguments, "--cluster", getClusterDirectory())) {
+            objects.getClientEnvironment(), arguments, "--cluster", getClusterDirectory())) {
       return process.waitForExit();
     }
   }
@@ -65,11 +56,8 @@ final class StoredCluster implements AutoCloseable {
   /** Ends all processes, and leaves the store's objects in the directory. */
   @Override
   public void close() throws IOException {
-    try (MinioServer _ = minio;
-        ObjectStore server = openServer();
-        ObjectStore files = openFiles()) {
+    try (StoredObjects _ = objects) {
       runCommand("cluster", "stop");
-      copyObjects(server, files);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
       throw new IOException("Interrupted while stopping the cluster", exception);
@@ -78,19 +66,5 @@ final class StoredCluster implements AutoCloseable {
 
   private Path getSecretFile() {
     return getClusterDirectory().resolve("credentials").resolve("secret");
-  }
-
-  private ObjectStore openServer() throws IOException {
-    return ObjectStores.openStore(SNAPSHOTS, minio.getClientEnvironment());
-  }
-
-  private ObjectStore openFiles() throws IOException {
-    return ObjectStores.openStore(directory.resolve("objects").toString());
-  }
-
-  private static void copyObjects(ObjectStore source, ObjectStore target) throws IOException {
-    for (ObjectInfo object : source.listObjects("")) {
-      target.putObject(object.name(), source.getObject(object.name()));
-    }
   }
 }

@@ -81,7 +81,7 @@ final class StoredFormatTest {
       List<String> expectedTotals = job.readTotals();
       assertThat(expectedTotals)
           .containsExactlyInAnyOrder("1 1 2.5", "2 1 1.0", "3 1 2.5", "4 1 0.0");
-      job.deleteTableRecords();
+      job.deleteRecords(List.of("contracts", "tariffs"));
       job.writeTariff("night", "0.2");
       job.writeContract(3, null);
 
@@ -90,6 +90,38 @@ final class StoredFormatTest {
       expectedTotals.addAll(List.of("1 2 5.0", "2 2 3.0", "3 2 2.5", "4 2 0.0"));
       assertThat(job.readTotals()).containsExactlyInAnyOrderElementsOf(expectedTotals);
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOperatorArchives")
+  void continuesWithStoredChangeStreamsJoinsAndOrderedState(Path archive) throws Exception {
+    extractArchive(archive, directory);
+    try (StoredOperators job = new StoredOperators(directory)) {
+      assertThat(job.readRegions()).containsExactlyInAnyOrder("north 2 40 30", "south 1 5 5");
+      assertThat(job.readValues("matches")).containsExactly("1 100 110");
+      assertThat(job.readValues("sums")).containsExactly("1 100 100000");
+      job.deleteRecords(StoredOperators.TOPICS);
+      job.writeEvent("requests", 3, 990);
+      job.writeEvent("responses", 1, 1050);
+      job.writeEvent("requests", 9, 5000);
+      job.writeEvent("responses", 8, 5000);
+      job.writeRecord("orders", 2, null);
+      job.writeCustomer(2, "north");
+      job.writeCustomer(3, "east");
+
+      job.runUntilPublished(/* parallelism= */ 3, /* recordCount= */ 18, /* requestCount= */ 4);
+
+      assertThat(job.readRegions()).containsExactlyInAnyOrder("north 2 15 10", "east 1 7 7");
+      assertThat(job.readValues("matches"))
+          .containsExactlyInAnyOrder("1 100 110", "1 1000 1050", "2 1000 -1", "3 990 1020");
+      assertThat(job.readValues("sums"))
+          .containsExactlyInAnyOrder(
+              "1 100 100000", "1 1000 1100000", "2 1000 1000000", "3 990 990000");
+    }
+  }
+
+  private static List<Path> listOperatorArchives() throws IOException {
+    return listArchives(StoredOperators.ARCHIVE_NAME);
   }
 
   private static List<Path> listTableArchives() throws IOException {

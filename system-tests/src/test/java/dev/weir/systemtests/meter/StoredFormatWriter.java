@@ -33,12 +33,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Execution(ExecutionMode.CONCURRENT)
 final class StoredFormatWriter {
   /**
-   * Caches, process files, certificates, and Kafka's configuration, log and preallocated indexes.
+   * Caches, process files, certificates, MinIO's files, and Kafka's configuration, log and
+   * preallocated indexes.
    */
   private static final Pattern OMITTED_FILE =
       Pattern.compile(
           "(state|cluster)/((local|pids|logs|credentials)/.*|zookeeper/identity)|"
-              + "kafka/broker-0\\..*|kafka/.*\\.(time)?index");
+              + "minio/.*|kafka/broker-0\\..*|kafka/.*\\.(time)?index");
 
   private static final int KILLED_EXIT_CODE = 137;
 
@@ -77,7 +78,7 @@ final class StoredFormatWriter {
               "cluster",
               "start",
               "--snapshots",
-              StoredCluster.SNAPSHOTS,
+              StoredObjects.LOCATION,
               "--workers",
               StoredCluster.WORKER_COUNT,
               "--worker-cores=2",
@@ -109,6 +110,27 @@ final class StoredFormatWriter {
       job.runRound(/* parallelism= */ 2);
     }
     writeArchive(directory, StoredTables.ARCHIVE_NAME);
+  }
+
+  /** Leaves requests 1 and 2 at 1000 ms unsorted and unmatched, and a response for request 3. */
+  @Test
+  void writeOperatorFixture() throws Exception {
+    Path directory = Files.createDirectory(scratchDirectory.resolve("job"));
+    try (StoredOperators job = new StoredOperators(directory)) {
+      job.writeEvent("requests", 1, 100);
+      job.writeEvent("requests", 1, 1000);
+      job.writeEvent("requests", 2, 1000);
+      job.writeEvent("responses", 1, 110);
+      job.writeEvent("responses", 3, 1020);
+      job.writeCustomer(1, "north");
+      job.writeCustomer(2, "south");
+      job.writeOrder(1, 1, 10);
+      job.writeOrder(2, 1, 30);
+      job.writeOrder(3, 2, 5);
+      job.writeOrder(4, 3, 7);
+      job.runUntilPublished(/* parallelism= */ 2, /* recordCount= */ 11, /* requestCount= */ 1);
+    }
+    writeArchive(directory, StoredOperators.ARCHIVE_NAME);
   }
 
   /** Each third of the readings closes a window, so that each checkpoint has all kinds of state. */

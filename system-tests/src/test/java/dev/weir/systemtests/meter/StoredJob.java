@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,17 +33,25 @@ final class StoredJob implements AutoCloseable {
     DIRECTORY,
     /** From a file to PostgreSQL, with an unpublished checkpoint. */
     POSTGRESQL,
+    /** Like {@link #POSTGRESQL}, with several writers. */
+    POSTGRESQL_WRITERS,
+    /** From a file to Iceberg with a JDBC catalog, with an unpublished checkpoint. */
+    ICEBERG,
     /** From Kafka to Kafka, with an unpublished checkpoint. */
     KAFKA,
     /** From Kafka to a directory, stopped with a savepoint. */
     SAVEPOINT;
 
     String getArchiveName() {
-      return name().toLowerCase(Locale.ROOT) + ".zip";
+      return name().toLowerCase(Locale.ROOT).replace('_', '-') + ".zip";
     }
 
     boolean readsKafka() {
       return this == KAFKA || this == SAVEPOINT;
+    }
+
+    boolean usesPostgres() {
+      return this == POSTGRESQL || this == POSTGRESQL_WRITERS || this == ICEBERG;
     }
   }
 
@@ -58,19 +67,26 @@ final class StoredJob implements AutoCloseable {
 
   private static final String INPUT_TOPIC = "readings";
   private static final String FEEDER_LIMIT = "--feeder-limit-w=9000";
+  private static final String WRITERS_OPTION = "?writers=8";
 
   private final Kind kind;
   private final Path directory;
   private KafkaCluster kafka;
   private PostgresServer postgres;
-  private Map<String, String> environment = Map.of();
+  private StoredObjects objects;
+  private final Map<String, String> environment = new HashMap<>();
 
   /** Starts the job's servers, on the data that {@code directory} holds, if any. */
   StoredJob(Kind kind, Path directory) throws IOException, SQLException {
     this.kind = kind;
     this.directory = directory;
     if (kind.readsKafka()) kafka = KafkaCluster.start(directory.resolve("kafka"));
-    if (kind == Kind.POSTGRESQL) startPostgres();
+    if (kind.usesPostgres()) startPostgres();
+    if (kind == Kind.ICEBERG) {
+      // Iceberg's metadata has absolute locations, so a warehouse directory could not move.
+      objects = new StoredObjects(directory, directory.resolve("minio"));
+      environment.putAll(objects.getClientEnvironment());
+    }
   }
 
   static String rejectClockJump(int offset) {
@@ -99,7 +115,7 @@ final class StoredJob implements AutoCloseable {
 
   WeirProcess startJob(Object... flags) throws IOException {
     return startWeirWithEnvironment(
-        environment, "run", "meter", listJobFlags(), "--directory", getStateDirectory(), flags);
+        environment, "run", "meter", listJobFlags(getOutput()), "--directory", getStateDirectory(), flags);
   }
 
   /** Runs the job until it has published {@code recordCount} records, and then sends SIGTERM. */
@@ -116,8 +132,10 @@ final class StoredJob implements AutoCloseable {
   }
 
   void verifyOutput(Object... flags) throws Exception {
+    // The verifier does not accept the sink's option.
+    String output = getOutput().replace(WRITERS_OPTION, "");
     try (WeirProcess verifier =
-        startWeirWithEnvironment(environment, "verify", listJobFlags(), flags)) {
+        startWeirWithEnvironment(environment, "verify", listJobFlags(output), flags)) {
       verifier.waitForExit().assertSuccess();
     }
   }
@@ -126,6 +144,7 @@ final class StoredJob implements AutoCloseable {
   @Override
   public void close() throws IOException {
     if (kafka != null) kafka.close();
+    if (objects != null) objects.close();
     if (postgres == null) return;
     try (PostgresServer server = postgres) {
       Files.delete(getPasswordFile());
@@ -136,7 +155,7 @@ final class StoredJob implements AutoCloseable {
   private void startPostgres() throws IOException, SQLException {
     postgres = PostgresServer.start();
     Files.writeString(getPasswordFile(), "*:*:*:*:" + postgres.getPassword());
-    environment = Map.of("PGPASSFILE", getPasswordFile().toString());
+    environment.put("PGPASSFILE", getPasswordFile().toString());
     if (!Files.exists(getDumpFile())) return;
     try (Connection connection =
             DriverManager.getConnection(
@@ -146,21 +165,29 @@ final class StoredJob implements AutoCloseable {
     }
   }
 
-  private List<Object> listJobFlags() {
+  private List<Object> listJobFlags(String output) {
     List<Object> inputFlags =
         kind.readsKafka()
             ? List.of("--input", getKafkaLocation(INPUT_TOPIC), "--input-format=json")
             : List.of("--input", getReadingsFile());
-    return List.of(inputFlags, "--output", getOutput(), FEEDER_LIMIT);
+    return List.of(inputFlags, "--output", output, FEEDER_LIMIT);
   }
 
   private String getOutput() {
     return switch (kind) {
       case DIRECTORY, SAVEPOINT -> directory.resolve("output").toString();
       case KAFKA -> getKafkaLocation("output");
-      case POSTGRESQL ->
-          "postgresql://%s@127.0.0.1:%d/postgres".formatted(postgres.getUser(), postgres.getPort());
+      case POSTGRESQL -> getPostgresLocation();
+      case POSTGRESQL_WRITERS -> getPostgresLocation() + WRITERS_OPTION;
+      case ICEBERG ->
+          "iceberg://meters?catalog=%s&warehouse=%s&commit_interval=200ms&shards=1"
+              .formatted(getPostgresLocation(), StoredObjects.LOCATION);
     };
+  }
+
+  private String getPostgresLocation() {
+    return "postgresql://%s@127.0.0.1:%d/postgres"
+        .formatted(postgres.getUser(), postgres.getPort());
   }
 
   private String getKafkaLocation(String topic) {
