@@ -115,7 +115,13 @@ final class StoredJob implements AutoCloseable {
 
   WeirProcess startJob(Object... flags) throws IOException {
     return startWeirWithEnvironment(
-        environment, "run", "meter", listJobFlags(getOutput()), "--directory", getStateDirectory(), flags);
+        environment,
+        "run",
+        "meter",
+        listJobFlags(getOutput()),
+        "--directory",
+        getStateDirectory(),
+        flags);
   }
 
   /** Runs the job until it has published {@code recordCount} records, and then sends SIGTERM. */
