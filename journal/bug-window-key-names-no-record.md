@@ -6,8 +6,10 @@
 
 **Cause.** Both were checked only when the combiner emitted its groups, which belong to no single record.
 
-**Fix.** A null key is checked at its record. **The length stays open:** it is known only once the key is encoded, and encoding each record's key would remove much of the combiner's gain. That was not measured.
+**Fix.** A null key is checked at its record. The length is known only once the key is encoded, so the combiner keeps the position of each group's first record (`GroupOrigins`), and a halt at the length names it.
 
-**Cost.** None.
+**Considered.** Encoding each record's key would remove much of the combiner's gain. That was not measured.
 
-**Test.** `FaultyJobCodeTest.namesTheRecordWithANullWindowKey`, and the expected failure `files/window-key-names-no-record`.
+**Cost.** Two sequential stores for each record, and 16 bytes for each group. The throughput was not measured.
+
+**Tests.** `FaultyJobCodeTest.namesTheRecordWithANullWindowKey` and `namesTheRecordWithATooLongWindowKey`.

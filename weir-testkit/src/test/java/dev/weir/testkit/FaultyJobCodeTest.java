@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Values and exceptions of a job's code that the engine's messages cannot hold as they are. */
@@ -70,28 +71,36 @@ final class FaultyJobCodeTest {
 
   @Test
   void namesTheRecordWithANullWindowKey() {
-    JobHarness harness =
-        JobHarness.forPipeline(
-            connectors -> {
-              Pipeline pipeline = new Pipeline(connectors.getSink());
-              pipeline
-                  .readSource(
-                      "input",
-                      connectors.getSource(INPUT),
-                      EventTime.fromClock(value -> value, Duration.ZERO))
-                  .windowByKey(
-                      value -> value == 70 ? null : "a",
-                      String.class,
-                      value -> value,
-                      Windows.ofTumbling(Duration.ofMinutes(1)))
-                  .aggregateRecords(
-                      "count", Aggregates.countRecords(), (_, _, count) -> new Row(count))
-                  .discardLateRecords()
-                  .writeAppends("rows", Row.class);
-              return pipeline;
-            });
-    assertThatThrownBy(harness::runJob)
+    assertThatThrownBy(createWindowJob(null)::runJob)
         .hasMessageContainingAll("offset=70", "key selector returned null");
+  }
+
+  @Test
+  void namesTheRecordWithATooLongWindowKey() {
+    assertThatThrownBy(createWindowJob("x".repeat(5000))::runJob)
+        .hasMessageContainingAll("offset=70", "a key may have 4096 bytes");
+  }
+
+  /** The record at offset 70 has {@code faultyKey}. */
+  private static JobHarness createWindowJob(@Nullable String faultyKey) {
+    return JobHarness.forPipeline(
+        connectors -> {
+          Pipeline pipeline = new Pipeline(connectors.getSink());
+          pipeline
+              .readSource(
+                  "input",
+                  connectors.getSource(INPUT),
+                  EventTime.fromClock(value -> value, Duration.ZERO))
+              .windowByKey(
+                  value -> value == 70 ? faultyKey : "a",
+                  String.class,
+                  value -> value,
+                  Windows.ofTumbling(Duration.ofMinutes(1)))
+              .aggregateRecords("count", Aggregates.countRecords(), (_, _, count) -> new Row(count))
+              .discardLateRecords()
+              .writeAppends("rows", Row.class);
+          return pipeline;
+        });
   }
 
   @Test

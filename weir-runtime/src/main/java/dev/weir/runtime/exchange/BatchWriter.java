@@ -84,8 +84,11 @@ final class BatchWriter {
   }
 
   private static IllegalArgumentException createSizeException(int keyLength, int valueLength) {
-    return new IllegalArgumentException(
+    String message =
         "The key has %d bytes and the record %d; a key may have %d bytes, and a record less than 16 MiB"
-            .formatted(keyLength, valueLength, KeyedStore.MAX_KEY_BYTES));
+            .formatted(keyLength, valueLength, KeyedStore.MAX_KEY_BYTES);
+    return keyLength > KeyedStore.MAX_KEY_BYTES
+        ? new KeyTooLongException(message)
+        : new IllegalArgumentException(message);
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.runtime.operator;
 
 import dev.weir.api.Combiner;
 import dev.weir.api.graph.CombinerNode;
+import dev.weir.runtime.exchange.KeyTooLongException;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.KeyGroups;
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Combiner} on a table of records. */
 public final class CombinerOperator<T> extends GroupingOperator<T> {
   /**
-   * A reference, and a quarter of a group of four small objects. The sampler counts their content.
+   * A reference, and a quarter of a group of four small objects and its origin. The sampler counts
+   * their content.
    */
   private static final int BYTES_PER_SLOT = 8 + 64;
 
   private final Combiner<T> combiner;
   private final @Nullable RecordSizeSampler<T> sampler;
+  private final GroupOrigins origins;
   private final @Nullable Object[] run = new Object[RUN_LENGTH];
   private final long[] runHashes = new long[RUN_LENGTH];
   private @Nullable Object[] slots = new Object[INITIAL_SLOT_COUNT];
@@ -40,6 +43,7 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
     super(node.name(), position, consumer, budget, BYTES_PER_SLOT);
     combiner = node.combiner();
     this.sampler = sampler;
+    origins = new GroupOrigins(position);
   }
 
   @Override
@@ -51,6 +55,7 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       throw OperatorException.attributeTo(name, exception);
     }
     run[runLength] = record;
+    origins.addRecord(runLength);
     extendRun();
     if (isFull) flushGroups();
   }
@@ -84,10 +89,11 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       }
       if (accumulated == null) {
         slots[slot] = record;
+        origins.addGroup(slot, index);
         countNewGroup();
       } else if (combiner.isFull(accumulated)) {
         slots[slot] = record;
-        consumer.processRecord(accumulated);
+        emitGroup(accumulated, slot);
       } else {
         T merged = combiner.mergeRecords(accumulated, record);
         if (merged != accumulated) slots[slot] = Objects.requireNonNull(merged);
@@ -98,11 +104,22 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
 
   @Override
   void emitGroups(int newSlotCount) {
-    for (Object group : slots) {
-      if (group != null) consumer.processRecord(group);
+    for (int slot = 0; slot < slots.length; slot++) {
+      Object group = slots[slot];
+      if (group != null) emitGroup(group, slot);
     }
     Arrays.fill(slots, null);
+    origins.clearGroups();
     if (sampler != null) sampler.resetCount();
     if (newSlotCount != slots.length) slots = new Object[newSlotCount];
+  }
+
+  private void emitGroup(Object group, int slot) {
+    try {
+      consumer.processRecord(group);
+    } catch (OperatorException failure) {
+      if (failure.getCause() instanceof KeyTooLongException) origins.moveToGroup(slot);
+      throw failure;
+    }
   }
 }
