@@ -6,6 +6,6 @@
 
 **Cause.** A store that `weir run` has just created takes that directory as the sign that it is mounted.
 
-**Open.** Untried: creating `jobs/` first, and using that as in later runs.
+**Fix.** A first run creates `jobs/`, and takes that as the sign, as later runs do.
 
-**Test.** The expected failure `stores/first-run-requires-temporary-directory`.
+**Test.** `RunStoresTest`.

@@ -41,9 +41,12 @@ public final class RunStores implements AutoCloseable {
   /** Creates a missing directory only while no job has objects in it. */
   private static ObjectStore openObjects(MetadataStore metadata, String location)
       throws IOException {
-    return Files.isDirectory(Path.of(location, JobRecord.PARENT_KEY)) || hasAcceptedJob(metadata)
-        ? ObjectStores.openExistingStore(location, JobRecord.PARENT_KEY)
-        : ObjectStores.openStore(location);
+    Path jobsDirectory = Path.of(location, JobRecord.PARENT_KEY);
+    if (!Files.isDirectory(jobsDirectory) && !hasAcceptedJob(metadata)) {
+      ObjectStores.openStore(location).close();
+      Files.createDirectory(jobsDirectory);
+    }
+    return ObjectStores.openExistingStore(location, JobRecord.PARENT_KEY);
   }
 
   private static boolean hasAcceptedJob(MetadataStore metadata) throws IOException {
