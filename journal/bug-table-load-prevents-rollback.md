@@ -12,5 +12,7 @@ So it did, in one run each, after an immediate halt and an immediate exception.
 **Considered.** Neither was built.
 A check against the checkpoint before the upgrade would be unsafe: the load's snapshot already has the new version's schemas, retentions and drops, and its commit record is published.
 Saving the load only with the following checkpoint needs two checkpoints in flight, and does not cover a load that takes several.
+Dropping a state without the flag if it is empty would be safe, but neither a manifest nor a root says that a state was never written: all values of a key share one row.
+It needs a flag for each state in the root and the handle, which each write sets, and would still refuse a version that has added a field.
 
 **Test.** The expected failure `files/table-load-prevents-rollback`.
