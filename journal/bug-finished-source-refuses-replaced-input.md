@@ -8,6 +8,6 @@
 
 **Fix.** The replacement of a finished source starts as a source with a new name does, at the watermark of the functions that it feeds. It is still refused if all input of such a function has ended, since its timers have fired.
 
-**Cost.** The replacement [loses the saved clock](bug-replaced-finished-source-loses-clock.md).
+**Cost.** The replacement [lost the saved clock](bug-replaced-finished-source-loses-clock.md).
 
 **Tests.** `EventTimeUpgradeTest.replacesInputAfterOneSourceHasFinished`.

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param idleness null if the partition is not idle, and before manifest version 7
  * @param mayLackChanges true if compaction may have removed changes of a change stream before the
  *     position, which the job has not made up for yet; otherwise null. From manifest version 8
+ * @param replacedClock the clock that a finished source had reached before this partition replaced
+ *     it, while that is after {@code clock}; otherwise null. From manifest version 8
  */
 public record PartitionState(
     PartitionPosition position,
@@ -27,7 +29,8 @@ public record PartitionState(
     List<Long> firstValues,
     @Nullable Long firstOffset,
     @Nullable Idleness idleness,
-    @Nullable Boolean mayLackChanges) {
+    @Nullable Boolean mayLackChanges,
+    @Nullable Long replacedClock) {
   public PartitionState {
     firstValues = Objects.requireNonNullElse(firstValues, List.of());
   }
@@ -38,7 +41,7 @@ public record PartitionState(
       long watermark,
       @Nullable Run run,
       @Nullable Long expiryLimit) {
-    this(position, clock, watermark, run, expiryLimit, List.of(), null, null, null);
+    this(position, clock, watermark, run, expiryLimit, List.of(), null, null, null, null);
   }
 
   /** The bounds of the clock values that were ahead since the clock last advanced. */
@@ -73,7 +76,8 @@ public record PartitionState(
             firstValues,
             firstOffset,
             idleness,
-            mayLackChanges);
+            mayLackChanges,
+            replacedClock);
   }
 
   public PartitionState withPosition(PartitionPosition newPosition) {
@@ -86,7 +90,8 @@ public record PartitionState(
         firstValues,
         firstOffset,
         idleness,
-        mayLackChanges);
+        mayLackChanges,
+        replacedClock);
   }
 
   /** Returns this state with a position from which reading continues. */
@@ -107,7 +112,8 @@ public record PartitionState(
         firstValues,
         firstOffset,
         idleness,
-        mayLackChanges);
+        mayLackChanges,
+        replacedClock);
   }
 
   public PartitionState withFirstValues(List<Long> newFirstValues) {
@@ -120,7 +126,8 @@ public record PartitionState(
         newFirstValues,
         null,
         idleness,
-        mayLackChanges);
+        mayLackChanges,
+        replacedClock);
   }
 
   public PartitionState withIdleness(Idleness newIdleness) {
@@ -133,11 +140,36 @@ public record PartitionState(
         firstValues,
         firstOffset,
         newIdleness,
-        mayLackChanges);
+        mayLackChanges,
+        replacedClock);
+  }
+
+  /** Returns this state with {@code newReplacedClock}, if that is after the clock. */
+  public PartitionState withReplacedClock(long newReplacedClock) {
+    return new PartitionState(
+        position,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        firstValues,
+        firstOffset,
+        idleness,
+        mayLackChanges,
+        newReplacedClock > clock ? newReplacedClock : null);
   }
 
   public PartitionState markLackingChanges() {
     return new PartitionState(
-        position, clock, watermark, run, expiryLimit, firstValues, firstOffset, idleness, true);
+        position,
+        clock,
+        watermark,
+        run,
+        expiryLimit,
+        firstValues,
+        firstOffset,
+        idleness,
+        true,
+        replacedClock);
   }
 }

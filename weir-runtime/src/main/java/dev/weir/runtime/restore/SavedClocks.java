@@ -46,11 +46,17 @@ final class SavedClocks {
   /** Returns the state of a partition of {@code node} that the checkpoint does not continue. */
   PartitionState createPartition(SourceNode<?> node, PartitionPosition position) {
     if (node.isTable()) return createUnstartedPartition(position);
+    SourceSnapshot source = findSource(node).orElse(null);
+    if (source == null) return joinFunctions(node, position);
+    if (!isInputReplaced || source.computeWatermark() != Long.MAX_VALUE)
+      return joinSource(source, position);
     // A finished source has no watermark to continue, so its replacement joins as a new source.
-    return findSource(node)
-        .filter(source -> !isInputReplaced || source.computeWatermark() != Long.MAX_VALUE)
-        .map(source -> joinSource(source, position))
-        .orElseGet(() -> joinFunctions(node, position));
+    return joinFunctions(node, position)
+        .withReplacedClock(
+            source.partitions().stream()
+                .mapToLong(PartitionState::clock)
+                .max()
+                .orElse(EventTime.NO_CLOCK));
   }
 
   private static PartitionState createUnstartedPartition(PartitionPosition position) {

@@ -13,6 +13,7 @@ import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Upgrades a job that emits each time once, and remembers the times in a time map. */
 final class EventTimeUpgradeTest {
@@ -46,6 +49,8 @@ final class EventTimeUpgradeTest {
   private int parallelism = 1;
   private long retentionMillis = 100;
   private boolean hasSourceRetention = true;
+  private boolean hasClockLimits;
+  private long[] otherTimes = {10};
   private boolean mergesSources;
   private boolean isOtherSourceFirst;
   private Map<String, Boolean> decisions = Map.of();
@@ -119,28 +124,50 @@ final class EventTimeUpgradeTest {
     mergesSources = true;
     runScript(
         () -> {
-          long savepoint =
-              client.sendRequest(control -> control.stopJob(JOB_NAME), TIMEOUT).orElseThrow();
-          source = runningCluster.addSource(false);
-          otherSource = runningCluster.addSource(true);
-          sink = runningCluster.addSink(new SimulatedSink.Settings(1, false, 1));
-          addPartition(source, 1001);
-          addPartition(otherSource, 500, 950, 1002);
-          JobSubmission fork =
-              new JobSubmission(
-                  "fork",
-                  new JobDefinition(JOB_NAME, null, Map.of(), "/", Map.of()),
-                  new JobSettings(1, 1000, 1, Map.of()),
-                  false,
-                  new SavepointOrigin(JOB_NAME, savepoint, true, false));
-          assertThat(
-                  client.sendRequest(
-                      control -> control.submitJob(fork).thenApply(_ -> true), TIMEOUT))
-              .isPresent();
-          loop.sleepFor(TIMEOUT.toNanos());
+          replaceInput(500, 950, 1002);
 
           assertThat(readTimes()).containsExactlyInAnyOrder(1001L, 1002L);
         });
+  }
+
+  /** The finished source has reached 28,000 ms, and the maximum jump is 10 s. */
+  @ParameterizedTest
+  @CsvSource({"29000,RUNNING", "39000,HALTED"})
+  void measuresJumpOfReplacementFromClockOfFinishedSource(long time, JobState expectedState) {
+    isOtherSourceBounded = true;
+    mergesSources = true;
+    hasClockLimits = true;
+    otherTimes = new long[] {10, 10, 10, 9000, 10_000, 18_000, 19_000, 27_000, 28_000};
+    runScript(
+        () -> {
+          replaceInput(1002, time, time + 1000);
+
+          JobStatus status = client.findJobStatus("fork").orElseThrow();
+          assertThat(status.state()).as(status.message()).isEqualTo(expectedState);
+          if (expectedState == JobState.RUNNING)
+            assertThat(readTimes()).containsExactlyInAnyOrder(1001L, 1002L, time, time + 1000);
+        });
+  }
+
+  /** Forks the job with new sources, of which the other one has {@code newOtherTimes}. */
+  private void replaceInput(long... newOtherTimes) {
+    long savepoint =
+        client.sendRequest(control -> control.stopJob(JOB_NAME), TIMEOUT).orElseThrow();
+    source = runningCluster.addSource(false);
+    otherSource = runningCluster.addSource(true);
+    sink = runningCluster.addSink(new SimulatedSink.Settings(1, false, 1));
+    addPartition(source, 1001);
+    addPartition(otherSource, newOtherTimes);
+    JobSubmission fork =
+        new JobSubmission(
+            "fork",
+            new JobDefinition(JOB_NAME, null, Map.of(), "/", Map.of()),
+            new JobSettings(1, 1000, 1, Map.of()),
+            false,
+            new SavepointOrigin(JOB_NAME, savepoint, true, false));
+    assertThat(client.sendRequest(control -> control.submitJob(fork).thenApply(_ -> true), TIMEOUT))
+        .isPresent();
+    loop.sleepFor(TIMEOUT.toNanos());
   }
 
   @Test
@@ -196,7 +223,7 @@ final class EventTimeUpgradeTest {
       loop.runScenario(
           () -> {
             addPartition(source, 500, 900, 950, 1000);
-            addPartition(otherSource, 10);
+            addPartition(otherSource, otherTimes);
             submitJob();
             script.run();
           });
@@ -209,6 +236,8 @@ final class EventTimeUpgradeTest {
         EventTime.fromClock(Long::longValue, Duration.ZERO)
             .withClockConfirmation(Duration.ofSeconds(1));
     if (hasSourceRetention) eventTime = eventTime.withRetention(retention);
+    if (hasClockLimits)
+      eventTime = eventTime.withClockLimits(Duration.ofSeconds(10), Duration.ofSeconds(10));
     Pipeline pipeline = new Pipeline(sink);
     DataStream<Long> others =
         isOtherSourceFirst ? pipeline.readSource("other", otherSource, eventTime) : null;

@@ -116,7 +116,7 @@ final class ClockGuard<T> {
 
   private @Nullable Violation findJump(PartitionClock clock, long value, long nowMillis) {
     long earliest = clock.computeRunEarliest(value);
-    if (!clock.confirmsRun(value) || !exceedsLimit(earliest, clock.getClock(), maxJumpMillis))
+    if (!clock.confirmsRun(value) || !exceedsLimit(earliest, clock.getJumpOrigin(), maxJumpMillis))
       return null;
     return new Violation(
         "the record's clock %s confirms a jump to %s, which is %s"

@@ -9,6 +9,7 @@ import dev.weir.state.snapshot.StateDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class PartitionClock {
   private final long confirmationMillis;
   private final boolean hasRetention;
   private final long retentionMillis;
+  private final long replacedClock;
   private long clock = NO_CLOCK;
   private long runEarliest = EMPTY_RUN_EARLIEST;
   private long runLatest = EMPTY_RUN_LATEST;
@@ -40,6 +42,7 @@ final class PartitionClock {
     Duration retention = eventTime.retention();
     hasRetention = retention != null;
     retentionMillis = retention == null ? 0 : StateDescriptor.convertRetention(retention);
+    replacedClock = Objects.requireNonNullElse(restored.replacedClock(), NO_CLOCK);
     watermark = restored.watermark();
     expiryLimit = restored.getExpiryLimit();
     if (restored.clock() != NO_CLOCK) {
@@ -128,9 +131,14 @@ final class PartitionClock {
     return Math.min(runEarliest, value);
   }
 
-  /** Returns the highest of the clock and the values of the run. */
+  /** Returns the time from which a jump is measured. */
+  long getJumpOrigin() {
+    return Math.max(clock, replacedClock);
+  }
+
+  /** Returns the highest of {@link #getJumpOrigin} and the values of the run. */
   long getLatestValue() {
-    return Math.max(clock, runLatest);
+    return Math.max(getJumpOrigin(), runLatest);
   }
 
   void clearRun() {
@@ -159,7 +167,8 @@ final class PartitionClock {
         runLatest == EMPTY_RUN_LATEST ? null : new PartitionState.Run(runEarliest, runLatest);
     return new PartitionState(position, clock, watermark, run, null)
         .raiseExpiryLimit(expiryLimit)
-        .withFirstValues(List.copyOf(firstValues));
+        .withFirstValues(List.copyOf(firstValues))
+        .withReplacedClock(replacedClock);
   }
 
   private boolean isAhead(long value) {
