@@ -69,6 +69,9 @@ The commits alternated on an idle machine, and all output was verified. The seco
 
 This scenario has no storm, and 20 workers have large shares anyway. It shows that the changes cost nothing, and little else.
 
+`bin/benchmark alignment CASE --duration 30s` ran once for each case, at load averages of 54 to 77, with verified output and no recovery. The worst times from trigger to save were 955 ms for `slow-task`,
+303 for `slow-task-wide`, 946 for `capped-link` and 302 for `hot-key`. [Earlier runs](exchange.md#results-on-one-machine) had 437 to 1,389, 909, 648 and 528.
+
 ## What remains
 
 - A storm with cold tasks and slow workers together still has no credit for 47% of the time, and a backlog of 9.0 s, against 76% and 17.8 s. One burst is 0.7 s of such a task's work. Only [moving its tasks](slow-workers.md) helps.

@@ -143,8 +143,8 @@ One run of the same shape with 1.33 TB of state; [production-shape.md](productio
 - **One slow broker sets every large publication.** The tail from 90% to the last writer is 1.4 s of the close and 10.4 s of the backfill's slowest checkpoint. Those writers waited for brokers that lost 55 and 66% of their time, and one produce request took 10 s.
   One broker was last in 12 of 30 steady checkpoints. The next publication cannot overlap that tail.
 - **The backfill starves the sources.** They had no credit for 41% of its first minute and 26% of the rest, while the meters' tasks were 3% busy. The lag was 15 s before that slow publication began.
-  The tasks that had just moved read their history from the store, and a send window follows its slowest receiver; that this is the cause is inferred, not measured.
-- **Every recovery waits 1.0 s between its last restore and its first trigger,** which is the interval. The first checkpoint then takes 0.8 to 1.6 s to save, four times the steady one.
+  The tasks that had just moved read their history from the store, and a send window follows its slowest receiver; that was inferred, and [proved wrong](backfill-credit.md).
+- **Every recovery waits 1.0 s between its last restore and its first trigger,** because [some partition missed its replay target](first-checkpoint.md). The first checkpoint then takes 0.8 to 1.6 s to save, four times the steady one.
 - **Alignment follows the worker that loses most time to its host,** at 45 to 75%, with the median number of records.
 
 The send window's change removed the steady lack of credit: the meters' tasks went from 11% to 0%, and the sources from 6% to 0%. Metadata requests fell from 1,400 to 190 a second.
