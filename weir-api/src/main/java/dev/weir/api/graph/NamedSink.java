@@ -22,6 +22,7 @@ public record NamedSink(String name, Sink sink, List<OutputSchema<?>> streams) {
 
   /** Returns this with the result of {@link Sink#withBindings}. */
   public NamedSink withBindings(Map<String, String> bindings) {
+    if (streams.stream().noneMatch(stream -> bindings.containsKey(stream.name()))) return this;
     return new NamedSink(name, sink.withBindings(streams, bindings), streams);
   }
 

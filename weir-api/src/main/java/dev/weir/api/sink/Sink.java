@@ -54,7 +54,8 @@ public interface Sink {
   }
 
   /**
-   * Returns the sink through which the engine stages and publishes rows. It does not block.
+   * Returns the sink through which the engine stages and publishes rows, if one of {@code streams}
+   * has a binding. It does not block. A sink that wraps another must wrap its result too.
    *
    * @param bindings the results of {@link #bindStreams}, also those of the job's other sinks
    */

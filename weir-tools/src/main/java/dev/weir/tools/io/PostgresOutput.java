@@ -47,7 +47,7 @@ final class PostgresOutput implements OutputReader {
             .formatted(uri.getHost(), uri.getPort() < 0 ? 5432 : uri.getPort(), uri.getRawPath());
     for (String option : uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
       String[] parts = option.split("=", 2);
-      if (parts.length != 2 || !parts[0].matches("schema|ssl(mode|rootcert|cert|key)"))
+      if (parts.length != 2 || !parts[0].matches("schema|writers|ssl(mode|rootcert|cert|key)"))
         throw createSyntaxException();
       properties.setProperty(parts[0], parts[1]);
     }
