@@ -242,6 +242,13 @@ public final class JobArguments {
     return Collections.unmodifiableSet(readNames);
   }
 
+  /** Returns the values that start with {@code prefix}, by flag. They do not count as read. */
+  public SortedMap<String, String> findValues(String prefix) {
+    SortedMap<String, String> values = new TreeMap<>(flags);
+    values.values().removeIf(value -> !value.startsWith(prefix));
+    return values;
+  }
+
   /** Throws {@link ConfigurationException} if a flag was given that nothing has read. */
   public void checkAllFlagsRead() {
     for (String name : new TreeSet<>(flags.keySet())) {

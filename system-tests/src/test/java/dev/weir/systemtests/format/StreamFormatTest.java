@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Timestamp;
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.Connectors;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkEncoder;
@@ -131,6 +132,33 @@ class StreamFormatTest {
         }
       }
     }
+  }
+
+  @Test
+  void returnsToFieldNumbersOfEarlierVersionAtRollback() throws Exception {
+    OutputSchema<Long> withCents = createStream(IDS.withLong("cents", _ -> 100));
+    for (OutputSchema<Long> stream : List.of(withCents, createStream(IDS), withCents))
+      bindSink(PROTOBUF, stream);
+
+    assertThat(registry.listSchemas(SUBJECT)).hasSize(2);
+  }
+
+  @Test
+  void refusesNamedTopicThatAnotherFlagOfTheJobUses() {
+    String output = "kafka://localhost:9092/bills?rows.topic=events";
+    Map.of(
+            "input",
+            "kafka://localhost:9092/events?start=latest",
+            "output.other",
+            "kafka://localhost:9092/other?other.topic=events")
+        .forEach(
+            (flag, location) ->
+                assertThatThrownBy(
+                        () ->
+                            Connectors.createSink(
+                                new JobArguments(Map.of("output", output, flag, location)),
+                                "output"))
+                    .hasMessageContainingAll("the topic events", "--" + flag));
   }
 
   @Test

@@ -41,7 +41,7 @@ public final class WritableRegistry implements AutoCloseable {
   private static final int FIRST_ID = 300;
   private static final Response NOT_FOUND = new Response(404, Map.of("error_code", 40401));
 
-  private record Version(String subject, int id, String schemaType, String schema) {}
+  private record Version(String subject, int version, int id, String schemaType, String schema) {}
 
   private record Response(int status, Object body) {}
 
@@ -64,7 +64,13 @@ public final class WritableRegistry implements AutoCloseable {
   }
 
   public synchronized int addSchema(String subject, String schemaType, String schema) {
-    versions.add(new Version(subject, FIRST_ID + versions.size(), schemaType, schema));
+    versions.add(
+        new Version(
+            subject,
+            listVersions(subject).size() + 1,
+            FIRST_ID + versions.size(),
+            schemaType,
+            schema));
     return versions.getLast().id();
   }
 
@@ -153,6 +159,8 @@ public final class WritableRegistry implements AutoCloseable {
       return new Response(200, Map.of("is_compatible", reasons.isEmpty(), "messages", reasons));
     }
     if (path.endsWith("/latest")) return new Response(200, known.getLast());
+    if (path.contains("/versions/"))
+      return new Response(200, known.get(Integer.parseInt(segments.getLast()) - 1));
     return known.stream()
         .filter(version -> version.schema().equals(schema))
         .findFirst()

@@ -45,7 +45,13 @@ public final class KafkaConnectorFactory implements ConnectorFactory {
 
   @Override
   public Sink createSink(String location, JobArguments arguments) {
-    return new KafkaSink(
-        new OutputOptions(location), KafkaClientConfig.createForOutput(arguments), arguments);
+    OutputOptions options = new OutputOptions(location);
+    arguments
+        .findValues("kafka://")
+        .forEach(
+            (flag, other) -> {
+              if (!other.equals(location)) options.checkOtherLocation(flag, other);
+            });
+    return new KafkaSink(options, KafkaClientConfig.createForOutput(arguments), arguments);
   }
 }

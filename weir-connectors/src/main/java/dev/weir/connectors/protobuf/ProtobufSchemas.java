@@ -13,29 +13,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the proto3 file of an output stream.
  *
- * <p>Invariant: a field keeps the number that its name has in the subject's latest version, and no
- * number of that version gets another name. A registry accepts a renamed field, so numbers by
- * column index would let consumers read one column as another.
+ * <p>Invariant: a field keeps the number that its name had last in the subject, and no number of
+ * the latest version gets another name. A registry accepts a renamed field, so numbers by column
+ * index would let consumers read one column as another.
  */
 public final class ProtobufSchemas {
   private static final String TIMESTAMP = "google.protobuf.Timestamp";
 
   private ProtobufSchemas() {}
 
-  /** {@code latest} is the subject's latest version, if it has one. */
+  /** {@code versions} are those of the subject, from the latest back. */
   public static DerivedSchema deriveSchema(
-      String fullName, RowFormat<?> format, @Nullable FileDescriptorProto latest) {
+      String fullName, RowFormat<?> format, List<FileDescriptorProto> versions) {
     int dotIndex = fullName.lastIndexOf('.');
     String name = fullName.substring(dotIndex + 1);
     DescriptorProto previous =
-        latest == null ? DescriptorProto.getDefaultInstance() : findMessage(latest, name);
+        versions.isEmpty()
+            ? DescriptorProto.getDefaultInstance()
+            : findMessage(versions.getFirst(), name);
     Map<String, Integer> numbersByName = new HashMap<>();
     NavigableMap<Integer, Integer> usedRanges = new TreeMap<>(); // The ends are inclusive.
     previous
@@ -49,16 +52,22 @@ public final class ProtobufSchemas {
     StringBuilder body = new StringBuilder();
     boolean hasTimestamp = false;
     for (Column<?> column : format.columns()) {
-      int number = numbersByName.computeIfAbsent(column.name(), _ -> allocateNumber(usedRanges));
-      numbers.add(number);
       String type = getTypeName(ColumnValues.Type.fromColumn(column));
+      Optional<Integer> earlierNumber =
+          findEarlierNumber(versions, name, column.name(), type)
+              .filter(earlier -> !numbersByName.containsValue(earlier));
+      int number =
+          numbersByName.computeIfAbsent(
+              column.name(), _ -> earlierNumber.orElseGet(() -> allocateNumber(usedRanges)));
+      usedRanges.merge(number, number, Math::max);
+      numbers.add(number);
       hasTimestamp |= type.equals(TIMESTAMP);
       boolean isOptional = format.nullFlags().containsKey(column.name()) && !type.equals(TIMESTAMP);
       body.append(
           "  %s%s %s = %s;\n"
               .formatted(isOptional ? "optional " : "", type, column.name(), number));
     }
-    numbers.forEach(usedRanges::remove);
+    numbers.forEach(number -> removeNumber(usedRanges, number));
     usedRanges.forEach(
         (start, end) ->
             body.append(
@@ -71,6 +80,33 @@ public final class ProtobufSchemas {
                 name,
                 body),
         numbers);
+  }
+
+  /** Returns the latest number of a field that may have been removed, as before a rollback. */
+  private static Optional<Integer> findEarlierNumber(
+      List<FileDescriptorProto> versions, String messageName, String fieldName, String type) {
+    return versions.stream()
+        .flatMap(version -> version.getMessageTypeList().stream())
+        .filter(message -> message.getName().equals(messageName))
+        .flatMap(message -> message.getFieldList().stream())
+        .filter(field -> field.getName().equals(fieldName))
+        .findFirst()
+        .filter(
+            field ->
+                field.getTypeName().endsWith(type)
+                    || field.getType().name().equalsIgnoreCase("TYPE_" + type))
+        .map(FieldDescriptorProto::getNumber);
+  }
+
+  /** Splits each range that has {@code number}. */
+  private static void removeNumber(NavigableMap<Integer, Integer> ranges, int number) {
+    for (int start : List.copyOf(ranges.headMap(number, true).keySet())) {
+      int end = Objects.requireNonNull(ranges.get(start));
+      if (end < number) continue;
+      ranges.remove(start);
+      if (start < number) ranges.put(start, number - 1);
+      if (end > number) ranges.merge(number + 1, end, Math::max);
+    }
   }
 
   private static DescriptorProto findMessage(FileDescriptorProto file, String name) {

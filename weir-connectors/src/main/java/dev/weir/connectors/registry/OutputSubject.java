@@ -10,7 +10,9 @@ import dev.weir.connectors.avro.AvroSchemas;
 import dev.weir.connectors.protobuf.ProtobufSchemas;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -28,6 +30,8 @@ public record OutputSubject(
     String recordName,
     OutputSchema<?> stream) {
   private static final String NAME_PATTERN = "[A-Za-z_]\\w*";
+
+  private static final int MAX_VERSION_COUNT = 100;
 
   /** The names are those of the REST API. */
   public enum SchemaType {
@@ -121,8 +125,23 @@ public record OutputSubject(
           ProtobufSchemas.deriveSchema(
               recordName,
               stream.format(),
-              latest == null ? null : fetchDescriptor(client, readId(latest)));
+              latest == null ? List.of() : fetchDescriptors(client, latest));
     };
+  }
+
+  /** Returns the latest versions of the subject that are not deleted, from {@code latest} back. */
+  private List<FileDescriptorProto> fetchDescriptors(RegistryClient client, JsonNode latest)
+      throws IOException {
+    List<FileDescriptorProto> descriptors = new ArrayList<>();
+    descriptors.add(fetchDescriptor(client, readId(latest)));
+    int latestNumber = latest.path("version").asInt();
+    for (int number = latestNumber - 1;
+        number > Math.max(0, latestNumber - MAX_VERSION_COUNT);
+        number--) {
+      Optional<JsonNode> version = client.findDocument(getPath() + "/versions/" + number);
+      if (version.isPresent()) descriptors.add(fetchDescriptor(client, readId(version.get())));
+    }
+    return descriptors;
   }
 
   private FileDescriptorProto fetchDescriptor(RegistryClient client, int id) throws IOException {

@@ -119,6 +119,21 @@ public final class OutputOptions {
     return topics;
   }
 
+  /** Refuses a named topic that the job also reads or writes through {@code flag}. */
+  public void checkOtherLocation(String flag, String text) {
+    String servers = location.toString().substring(0, location.toString().lastIndexOf('/') + 1);
+    if (!text.startsWith(servers)) return;
+    List<String> parts = List.of(text.substring(servers.length()).split("[?&]", -1));
+    for (String stream : streamNames) {
+      String topic = getStreamOptions(stream).topic();
+      if (topic == null) continue;
+      boolean isRead = !flag.startsWith("output") && parts.getFirst().equals(topic);
+      if (isRead || parts.stream().anyMatch(part -> part.endsWith(".topic=" + topic)))
+        throw createError(
+            stream + ".topic", "the job also uses the topic %s in --%s".formatted(topic, flag));
+    }
+  }
+
   private String checkTopic(String name) {
     if (name.startsWith(location.name() + ".")) {
       throw new IllegalArgumentException(
