@@ -1,5 +1,6 @@
 package dev.weir.tools.io;
 
+import dev.weir.api.ConfigurationException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -11,7 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 
 /** Output in the topics {@code PREFIX.STREAM} and {@code PREFIX.commits}. */
-record KafkaOutput(KafkaLocation prefix) implements OutputReader {
+record KafkaOutput(KafkaLocation prefix, boolean hasDefaultLayout) implements OutputReader {
   private record PartitionSplit(KafkaLocation topic, int partition, RowStream stream)
       implements Split {
     @Override
@@ -48,6 +49,10 @@ record KafkaOutput(KafkaLocation prefix) implements OutputReader {
 
   @Override
   public List<Split> listSplits(List<Commit> commits, Set<RowStream> streams) {
+    if (!hasDefaultLayout)
+      throw new ConfigurationException(
+          "The rows of %s cannot be checked: they are read only as JSON, from the default topics"
+              .formatted(prefix));
     List<Split> splits = new ArrayList<>();
     for (RowStream stream : streams) {
       KafkaLocation topic = prefix.resolveTopic(stream.getName());

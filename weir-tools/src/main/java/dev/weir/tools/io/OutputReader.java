@@ -35,7 +35,9 @@ public interface OutputReader {
   static OutputReader openOutput(String location, @Nullable Path kafkaConfigFile)
       throws IOException {
     if (KafkaLocation.isKafkaLocation(location))
-      return new KafkaOutput(KafkaLocation.parseLocation(location, kafkaConfigFile));
+      return new KafkaOutput(
+          KafkaLocation.parseLocation(location, kafkaConfigFile),
+          !location.matches(".*([?&.]format=confluent|\\.topic=).*"));
     if (location.startsWith("postgresql://")) return new PostgresOutput(location);
     if (location.startsWith("iceberg://")) return new IcebergOutput(location);
     if (location.startsWith("parquet://"))
