@@ -54,6 +54,16 @@ A time limit ended one run each of Flink's query 7 and of its DataStream query 5
   Query 3 also lost its hand-written join, which stored only the ids of waiting auctions, as the DataStream program still does. The shares of these causes were not measured.
 - Flink's query 16 did not finish 20 million events in 1,970 CPU seconds with a heap of 6 GiB, so it runs 5 million.
 
+Start-up can hide faster growth, so Weir ran again with more events: single runs at `1cb834af`, at a load average of 55 to 75, with 4 GiB of state memory.
+
+| Query | 4 | 9 | 15 | 16 | 17 | 18 | 19 | 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Million events | 100 | 50 | 150 | 25 | 200 | 40 | 25 | 20 |
+| CPU seconds | 174 | 181 | 104 | 262 | 129 | 76 | 86 | 69 |
+| Growth from a tenth | 6.7 | 5.7 | 6.2 | **13.9** | 8.2 | 5.1 | 5.2 | 4.2 |
+
+Query 16 misses linear growth. It stores a row and a timer for each distinct value of each channel, and its process reached 7.7 GB. That they outgrow the state memory is a guess; the run was not profiled.
+
 ## Through kills and rescales
 
 `benchmarks/nexmark/check --events 3000000` ran all 22 queries with 4 MiB of state memory. Each was killed four times, query 2 twice, and resumed at another parallelism from 1 to 5. All rows equalled the model's.
