@@ -10,7 +10,15 @@ The checkpoint waits for the sum of such reads over all records ahead of its bar
 
 **Open.** The fix of K16 shortens the wait. The first checkpoint now aligns in 9 to 12 s, and later ones in up to 6 s. What remains is the depth of one lookup:
 it reads several table indexes and then a block in sequence, each in 3 s, and the first in 6 s. No limit on queued records can shorten that.
-Parallel lookups also repeat a read: 181 slow reads were of at most five indexes. Reading a lookup's indexes in parallel, and each only once, was not tried.
+Parallel lookups also repeat a read: 181 slow reads were of at most five indexes.
+
+**Tried.** A prefetch now reads the indexes of all runs in parallel, each once, and a [small table](bug-worker-returns-late-with-slow-store.md) takes one request. So a prefetch has two rounds of index reads, whatever the number of runs (`RecordPrefetchTest`).
+That did not help here. The test failed three of three runs, and the simulator's burst of `UncachedStateTest` at 3 s a read had the same longest checkpoint before and after: 24 and 27 s in two seeds.
+
+**What stands in the way.** The depth of a lookup was the wrong guess. In one run a checkpoint waited over 160 s. Thread dumps of another first showed many block reads in parallel, and then, five times in 35 s, the task thread itself in a read of `HotTree.loadRow`.
+So prefetched rows are missing when their records are processed, and are read again in sequence. The likely cause, which was not confirmed: `ColdReader.pollLoadedEntries` discards the values whose read a snapshot has overlapped, and the block cache of 256 KiB has evicted them too.
+Keeping such a value needs proof that the snapshot lacks its key, which takes that snapshot's index. Untried: caching the index when a table is written, or deferring the record once more.
+Even then each checkpoint waits for one read of 3 s, so four in 15 s leave little margin.
 
 **Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.
 It required two checkpoints in 15 s, which passed in three of seven runs. It now requires four.

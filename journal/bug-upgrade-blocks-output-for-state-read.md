@@ -12,7 +12,8 @@ In the simulator, a stop whose check took more than 10 minutes restarted the job
 **Open.** The pause remains: 23.3 s in that case (one run). It has no bound but the time to read the state.
 
 **Considered.** A bound on the read, a check after the switch, or undoing the verification would each confirm a savepoint that may be damaged, which is worse than the pause.
-The workers could verify the last tables in parallel. That needs a change of the protocol, and was not tried.
+The workers now [verify the tables](savepoint-verification.md) in parallel, and the test still fails: its job writes faster than its worker reads, so the unverified bytes cannot shrink while it runs.
+Slowing the intake until the passes converge would turn the pause into lag. An earlier, verified checkpoint as the savepoint would lack published rows. Neither was built.
 Postponing compactions during the passes would not shorten the pause, because the snapshots of such a job alone write faster than the leader reads.
 
 **Tests.** `SavedStateTest.stopContinuesBeyondTheCheckpointTimeoutWhileItsReadsComplete`. The expected failure `stores/upgrade-blocks-output-for-state-read` shows the pause.
