@@ -56,3 +56,6 @@ Three things would not have fitted 30 million meters with 3,360 windows each:
   A step now reads the next listed name of that result.
 - `weir verify --history` had every shard read the whole billing topic to find the saved bills, which took 5 minutes at a sixteenth of the production size. It now stops after the last commit of the scan.
 - An export after a kill took the job record's last published checkpoint, although the sink already had the next. The record cannot know that, so the export is refused.
+
+**The marker of `--share-tables` came last,** after the manifest and a minute or two of cleanup. A submission in that gap began to copy 1.3 TB through one worker.
+The marker now precedes the build, and a repetition without the flag is refused, because its user would otherwise delete tables that jobs read.

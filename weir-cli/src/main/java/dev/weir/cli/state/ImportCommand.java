@@ -231,12 +231,14 @@ final class ImportCommand implements Callable<Integer> {
       stateImport.readRows();
       return "Shard %d of the import %s has read its rows.".formatted(shard, name);
     }
+    // A job may start as soon as the manifest exists.
+    if (sharesTables) stateImport.shareTables();
+    else stateImport.checkNotShared();
     Optional<CheckpointManifest> manifest =
         step == null ? Optional.of(stateImport.importRows()) : stateImport.buildRanges();
     if (manifest.isEmpty())
       return "Shard %d of the import %s has built its ranges; other shards have not."
           .formatted(shard, name);
-    if (sharesTables) stateImport.shareTables();
     long byteCount = manifest.get().streamHandles().mapToLong(StateHandle::stateByteCount).sum();
     return "The import %1$s is complete, with %2$s of state. Start the job with --from-import %1$s."
         .formatted(name, Formats.formatBytes(byteCount));

@@ -179,6 +179,18 @@ class MeterImportTest extends ProcessTest {
     }
   }
 
+  @Test
+  void marksTablesAsSharedBeforeTheImportIsComplete() throws Exception {
+    Files.writeString(
+        directory.resolve("totals.csv"),
+        "meter_id,period,import_milliwh,peak_import_milliwh,export_milliwh,reading_count\n1\n");
+    String command =
+        "state import meter --snapshots snapshots --name old --watermark 2021-01-29T00:00:00Z --totals totals.csv --input readings --output output";
+    weir.tryCommand(command + " --share-tables").assertFailure(3, "totals.csv");
+
+    weir.tryCommand(command).assertFailure(3, "was begun with --share-tables");
+  }
+
   private static long countBytes(List<ObjectInfo> objects) {
     return objects.stream().mapToLong(ObjectInfo::byteCount).sum();
   }

@@ -114,6 +114,13 @@ public final class StateImport {
                 .getBytes(StandardCharsets.UTF_8));
   }
 
+  public void checkNotShared() throws IOException {
+    if (objects.listObjects(SavepointOrigin.SHARED_IMPORT_PREFIX).isEmpty()) return;
+    throw createRefusal(
+        "The import %s was begun with --share-tables. Pass that flag again, or choose another --name."
+            .formatted(name));
+  }
+
   /** An import that fails from here on must not be completed with this shard's earlier rows. */
   private List<PartitionRead> listReads() throws IOException {
     SHARDS.deleteResults(objects, shard + "-");
