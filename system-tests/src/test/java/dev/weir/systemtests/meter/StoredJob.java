@@ -67,7 +67,6 @@ final class StoredJob implements AutoCloseable {
 
   private static final String INPUT_TOPIC = "readings";
   private static final String FEEDER_LIMIT = "--feeder-limit-w=9000";
-  private static final String WRITERS_OPTION = "?writers=8";
 
   private final Kind kind;
   private final Path directory;
@@ -115,13 +114,7 @@ final class StoredJob implements AutoCloseable {
 
   WeirProcess startJob(Object... flags) throws IOException {
     return startWeirWithEnvironment(
-        environment,
-        "run",
-        "meter",
-        listJobFlags(getOutput()),
-        "--directory",
-        getStateDirectory(),
-        flags);
+        environment, "run", "meter", listJobFlags(), "--directory", getStateDirectory(), flags);
   }
 
   /** Runs the job until it has published {@code recordCount} records, and then sends SIGTERM. */
@@ -138,10 +131,8 @@ final class StoredJob implements AutoCloseable {
   }
 
   void verifyOutput(Object... flags) throws Exception {
-    // The verifier does not accept the sink's option.
-    String output = getOutput().replace(WRITERS_OPTION, "");
     try (WeirProcess verifier =
-        startWeirWithEnvironment(environment, "verify", listJobFlags(output), flags)) {
+        startWeirWithEnvironment(environment, "verify", listJobFlags(), flags)) {
       verifier.waitForExit().assertSuccess();
     }
   }
@@ -171,12 +162,12 @@ final class StoredJob implements AutoCloseable {
     }
   }
 
-  private List<Object> listJobFlags(String output) {
+  private List<Object> listJobFlags() {
     List<Object> inputFlags =
         kind.readsKafka()
             ? List.of("--input", getKafkaLocation(INPUT_TOPIC), "--input-format=json")
             : List.of("--input", getReadingsFile());
-    return List.of(inputFlags, "--output", output, FEEDER_LIMIT);
+    return List.of(inputFlags, "--output", getOutput(), FEEDER_LIMIT);
   }
 
   private String getOutput() {
@@ -184,7 +175,7 @@ final class StoredJob implements AutoCloseable {
       case DIRECTORY, SAVEPOINT -> directory.resolve("output").toString();
       case KAFKA -> getKafkaLocation("output");
       case POSTGRESQL -> getPostgresLocation();
-      case POSTGRESQL_WRITERS -> getPostgresLocation() + WRITERS_OPTION;
+      case POSTGRESQL_WRITERS -> getPostgresLocation() + "?writers=8";
       case ICEBERG ->
           "iceberg://meters?catalog=%s&warehouse=%s&commit_interval=200ms&shards=1"
               .formatted(getPostgresLocation(), StoredObjects.LOCATION);
