@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * this JVM holds open, and sends SIGKILL when the pipe closes.
  */
 public final class ServerProcess implements AutoCloseable {
+  private static final long END_POLL_NANOS = 1_000_000;
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
@@ -171,15 +172,22 @@ public final class ServerProcess implements AutoCloseable {
     List<ProcessHandle> descendants = current.descendants().toList();
     current.destroyForcibly();
     descendants.forEach(ProcessHandle::destroyForcibly);
-    current.onExit().join();
+    waitUntilEnded(current);
     process = null;
+  }
+
+  /**
+   * {@link Process#onExit} polls the pid of a reaped process, which a new thread may have taken.
+   */
+  private static void waitUntilEnded(Process endingProcess) {
+    while (endingProcess.isAlive()) LockSupport.parkNanos(END_POLL_NANOS);
   }
 
   /** Sends SIGTERM and waits for the process to end. */
   public synchronized void terminate() {
     Process current = getRunningProcess();
     current.destroy();
-    current.onExit().join();
+    waitUntilEnded(current);
     process = null;
   }
 
