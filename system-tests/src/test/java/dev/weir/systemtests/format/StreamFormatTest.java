@@ -161,6 +161,22 @@ class StreamFormatTest {
                     .hasMessageContainingAll("the topic events", "--" + flag));
   }
 
+  record Timed(Instant time) {}
+
+  @Test
+  void refusesTimeColumnForAvroFieldWithoutUnit() {
+    registry.addSchema(
+        SUBJECT,
+        "AVRO",
+        """
+        {"type": "record", "name": "rows", "fields": [{"name": "time", "type": "long"}]}""");
+    OutputSchema<Timed> stream =
+        new OutputSchema<>("rows", RowFormat.forRecord(Timed.class), List.of(), false);
+
+    assertThatThrownBy(() -> bindSink("format=confluent-avro", stream))
+        .hasMessageContaining("the field time has the logical type none");
+  }
+
   @Test
   void keepsFieldNumbersOfSubject() throws Exception {
     registry.addSchema(

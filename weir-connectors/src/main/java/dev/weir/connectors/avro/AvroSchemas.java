@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AvroSchemas {
   static final int MICROS_PER_MILLI = 1000;
+  private static final String NO_UNIT = "none";
   private static final String MILLIS = LogicalTypes.timestampMillis().getName();
 
   private AvroSchemas() {}
@@ -38,7 +39,8 @@ public final class AvroSchemas {
       boolean isNumber = type.getType() != Schema.Type.STRING;
       if (isNumber
           && latestUnit != null
-          && !latestUnit.equals(type.getProp(LogicalType.LOGICAL_TYPE_PROP))) {
+          && !latestUnit.equals(
+              Objects.requireNonNullElse(type.getProp(LogicalType.LOGICAL_TYPE_PROP), NO_UNIT))) {
         throw new SchemaRefusedException(
             "the field %s has the logical type %s in the latest version, but the column has the type %s"
                 .formatted(column.name(), latestUnit, type));
@@ -75,6 +77,7 @@ public final class AvroSchemas {
     };
   }
 
+  /** Returns null if {@code record} lacks the field. */
   private static @Nullable String findLogicalType(@Nullable Schema record, String fieldName) {
     if (record == null || record.getType() != Schema.Type.RECORD) return null;
     Schema.Field field = record.getField(fieldName);
@@ -85,6 +88,6 @@ public final class AvroSchemas {
             .map(branch -> branch.getProp(LogicalType.LOGICAL_TYPE_PROP))
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(null);
+            .orElse(NO_UNIT);
   }
 }
