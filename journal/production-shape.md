@@ -37,7 +37,21 @@ One sixteenth of it runs first, with the same state on each worker, to size the 
 
 ## The answer at full state
 
-[docs/capacity.md](../docs/capacity.md) has the figures of the one run, and [time-breakdown.md](time-breakdown.md) their causes. `weir verify` accepted 977 commits, 3,138,925,446 rows and all 3,076,465,850 generated records. The generators kept their pace. No recovery was without a cause.
+The table has the figures of one run of 20 minutes, and [time-breakdown.md](time-breakdown.md) their causes. `weir verify` accepted 977 commits, 3,138,925,446 rows and all 3,076,465,850 generated records. The generators kept their pace. No recovery was without a cause.
+
+| Case | Worst lag, s | Target, s |
+| --- | --- | --- |
+| Steady, with full disk caches, for 30 s; the median was 2.0 | 2.6 | 4 |
+| Steady in the first 3 minutes, while the caches fill; the median was 3.4 to 3.7 | 9.1 | 4: **missed** |
+| Quarter-hour close | 6.4 | 10 |
+| A worker is silent; the second time, its machine is destroyed | 12.1, 7.1, 8.6 | 10: **missed once** |
+| A backfill doubles the load for 5 minutes, 15 s after that loss; the median was 5.6 | 31.6 | 10: **missed** |
+| All workers restart, 16 every 40 s | 11.1 | 8: **missed** |
+| An upgrade to a new jar | 9.1 | 8: **missed** |
+| 42 workers are silent together, and stay away | 9.5 | 20 |
+| All workers and coordinators start on empty disks | 28.7; the first publication after 14.4 | 30 to the first publication |
+
+`weir savepoint` took 8.6 s, `weir upgrade` 13.3 s, and `weir stop` 11.8 s. The output was 110 MB/s, with LZ4.
 
 - **The build** was dfc50b34, with `OpenWindows` as it was before a725c569. The import had started before that commit changed the type of a state, and the job rightly refuses such an import.
 - **The size** is the specified 30 million times 3,360 windows, but 1.33 TB and not 2, because a generated window has one reading.
@@ -56,3 +70,29 @@ At one sixteenth of the size, with 8 workers and the same state on each, all 158
 The sources now keep their credit through a backfill, and the brokers replicate half the bytes. Both changes answer misses that appeared only at full size: one sixteenth of it met every target.
 
 **At full state, do the storm, the cache refill, the silent worker and the planned changes now meet their targets, and what do a drain, a silent leader and a rescale cost?**
+
+## The answer, at 53533413
+
+[docs/capacity.md](../docs/capacity.md) has the figures, and [time-breakdown.md](time-breakdown.md#full-state-at-53533413) their causes. **The backfill still misses by a factor of three.**
+The silent leader, the rescale and the restart of one group met their targets, and the drain missed by 3%. @JVERIFY@
+The generators kept their pace. The servers were as before, but without `replica.fetch.max.bytes`, and with larger listen queues and follower buffers.
+
+**The run is weaker than planned.** It lasted 570 s instead of 1,140, and no case has three valid results:
+
+- **The first 125 s are void.** The schedule started 53 s late, so its first faults coincided with each other and with the restart of three workers, and the generators wrote 105 s of input in 53 s.
+  The lag reached 30.6 s. That lost the steady phase of a cold start, one close, one silent worker and one silent leader. The upgrade began there, so its 32.9 s include that backlog, and its switch came 3 s after the next silent worker was detected.
+- **The disk caches never filled.** Workers still received 15 MB/s in the last minute.
+- **Shortened:** the backfill lasted 90 s, and only 16 workers restarted. The backlog of 5 minutes was written in 75 s. Silent workers stayed away, but kept their disks.
+- **Not run:** an upgrade alone, a savepoint without a stop, and a start on empty disks.
+
+Six planned switches moved tasks off workers that got too little CPU time, three of them off the same one. Their hosts withheld over half of it. The rule is new in this build, and its gain is not isolated.
+
+**The drain** took 62 s from `weir resume` to a lag of 4 s, for 603 million waiting and 125 million live records. The first publication came after 15 s: 5 s for the command, and 7.5 s for a first checkpoint that waited for the verification of its state.
+Four checkpoints of 30 to 34 million rows then covered the backlog, and each was published in 1.9 to 2.6 s.
+
+### What failed
+
+- **More machines did not shorten the import.** It ran at 1559723e, on 171 machines with three threads instead of 128 with two. Reading took 138 s on the mean machine and 232 s on the last, and building 613 and 855 s, against 588 and 857.
+  It took 136,000 CPU-seconds, or 0.74 million windows for each. While they read the rows, the machines were mostly idle, and a few store servers were 80% busy. The guess that the importers' cores were the limit was wrong.
+- **A submission raced with `--share-tables`.** The import stored its marker only after the manifest and 80 s of cleanup. A submission in that gap began to copy 1.3 TB through one worker, and the leader repeated the copy on two more.
+  `weir cancel` did not end those copies, so the three workers were restarted. That cost 7 minutes.

@@ -149,3 +149,44 @@ One run of the same shape with 1.33 TB of state; [production-shape.md](productio
 
 The send window's change removed the steady lack of credit: the meters' tasks went from 11% to 0%, and the sources from 6% to 0%. Metadata requests fell from 1,400 to 190 a second.
 The median steady writer takes 0.15 s for 2 million rows, against 0.4 s for 3.3 million, with 710 produce requests a checkpoint against 790.
+
+## Full state, at 53533413
+
+[production-shape.md](production-shape.md#the-answer-at-53533413) describes the run. Its caches were still filling, and hosts withheld 10 to 11% of the workers' CPU time, so its ordinary checkpoints are slower than those above. The last column is [200 one-core workers](test-scale.md#the-third-series), at a7781eba.
+
+| Milliseconds since the trigger: 50%, 90%, last; medians | 2.1 million rows, 40 checkpoints around a restart | Backfill, 4.3 million rows, 50 checkpoints | 200 workers, 0.2 million rows, 30 checkpoints |
+| --- | --- | --- | --- |
+| Trigger received | 2, 8, 97 | 3, 9, 88 | 2, 4, 14 |
+| Meters aligned | 146, 170, 298 | 141, 195, 341 | 51, 56, 101 |
+| Meters copied | 161, 213, 371 | 170, 226, 477 | 54, 64, 127 |
+| Feeders aligned and copied | 349, 376, 433 | 402, 414, 477 | 128, 134, 157 |
+| Uploaded | 410, 478, 689 | 457, 549, 866 | 266, 331, 361 |
+| Saved | 743 | 906 | 405 |
+| Shards written | 892, 1,039, 1,185 | 1,115, 1,190, 1,470 | 465, 481, 504 |
+| Committed | 1,477 | 1,786 | 637 |
+| Kafka produce: median, slowest 1% | 36, 259 | 58, 392 | |
+| Sources without credit | 3% | 32% | |
+
+| | Measured, s | At dfc50b34, s | Limit, s, as counted above |
+| --- | --- | --- | --- |
+| Close of 35 million rows: save, and then publication | 1.1 and 2.4 | 0.8 and 3.8 | 3.5 together |
+| Slowest publication of the backfill | 2.5, for 37 million rows | 13.1, for 15 million | 3.4 for 37 million, at the plain LZ4 producers' rate |
+| Silent worker, to the first publication | 6.1 | 6.5, 5.6, 6.5 | 2.6 |
+| Drain of 5 minutes | 62 | Not run | 60 meets the target |
+
+| Milliseconds since the last answer | Silent worker | Silent leader | 42 silent workers |
+| --- | --- | --- | --- |
+| Detected, or the new term | 1,731 | 1,250 | 1,243 |
+| Restored | 2,378 | 2,564 | 1,884 |
+| Sink fenced | 2,549 | 2,212 | 2,788 |
+| First trigger | 3,379 | 3,102 | 2,417 |
+| First new checkpoint saved | 4,190 | 4,342 | 5,243 |
+| It is published | 6,093 | 5,116 | 6,871 |
+
+### What stands in the way
+
+- **The brokers no longer set the lag.** With zstd and without the follower's repeated fetches, no produce request of the backfill took over 1.1 s.
+- **One slow worker starves the backfill.** Sources had no credit for 32% of the time, while the meters' tasks were 4% busy. The four tasks of one worker, whose host withheld 53% of its time, caused 41% of the 39,709 late credits, and the delay was in their queues.
+  The rule for slow workers moved another worker's tasks first, 15 s into the backfill, and reached this one 76 s later. The lag had by then fallen from 33 s to 3 s, 65 s after the backfill began.
+  While the job was behind, checkpoints grew to 5 to 7 s apart, and each raised the oldest partition by less than that.
+- **The first trigger still waited 1.0 s** after the silent worker's restore, and 0.5 s after those of the other two faults. The longer listen queue did not remove that wait, and its cause here is unknown.
