@@ -74,7 +74,7 @@ The sources now keep their credit through a backfill, and the brokers replicate 
 ## The answer, at 53533413
 
 [docs/capacity.md](../docs/capacity.md) has the figures, and [time-breakdown.md](time-breakdown.md#full-state-at-53533413) their causes. **The backfill still misses by a factor of three.**
-The silent leader, the rescale and the restart of one group met their targets, and the drain missed by 3%. @JVERIFY@
+The silent leader, the rescale and the restart of one group met their targets, and the drain missed by 3%. The check of the output is incomplete.
 The generators kept their pace. The servers were as before, but without `replica.fetch.max.bytes`, and with larger listen queues and follower buffers.
 
 **The run is weaker than planned.** It lasted 570 s instead of 1,140, and no case has three valid results:
@@ -85,7 +85,7 @@ The generators kept their pace. The servers were as before, but without `replica
 - **Shortened:** the backfill lasted 90 s, and only 16 workers restarted. The backlog of 5 minutes was written in 75 s. Silent workers stayed away, but kept their disks.
 - **Not run:** an upgrade alone, a savepoint without a stop, and a start on empty disks.
 
-Six planned switches moved tasks off workers that got too little CPU time, three of them off the same one. Their hosts withheld over half of it. The rule is new in this build, and its gain is not isolated.
+Five planned switches moved tasks off workers that got too little CPU time, three of them off the same one. The hosts of two of the three workers were seen to withhold over half of it. The rule is new in this build, and its gain is not isolated.
 
 **The drain** took 62 s from `weir resume` to a lag of 4 s, for 603 million waiting and 125 million live records. The first publication came after 15 s: 5 s for the command, and 7.5 s for a first checkpoint that waited for the verification of its state.
 Four checkpoints of 30 to 34 million rows then covered the backlog, and each was published in 1.9 to 2.6 s.

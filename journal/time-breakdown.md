@@ -188,5 +188,6 @@ The median steady writer takes 0.15 s for 2 million rows, against 0.4 s for 3.3 
 - **The brokers no longer set the lag.** With zstd and without the follower's repeated fetches, no produce request of the backfill took over 1.1 s.
 - **One slow worker starves the backfill.** Sources had no credit for 32% of the time, while the meters' tasks were 4% busy. The four tasks of one worker, whose host withheld 53% of its time, caused 41% of the 39,709 late credits, and the delay was in their queues.
   The rule for slow workers moved another worker's tasks first, 15 s into the backfill, and reached this one 76 s later. The lag had by then fallen from 33 s to 3 s, 65 s after the backfill began.
-  While the job was behind, checkpoints grew to 5 to 7 s apart, and each raised the oldest partition by less than that.
+  While the job was behind, checkpoints grew to 5 to 7 s apart.
 - **The first trigger still waited 1.0 s** after the silent worker's restore, and 0.5 s after those of the other two faults. The longer listen queue did not remove that wait, and its cause here is unknown.
+- **The drain waits for credit.** Sources had none for 44% of the time, while the workers were 53% idle and the brokers 54%. The late credits were spread over many tasks, with a median of 0.5 s in their queues.
