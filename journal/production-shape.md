@@ -74,7 +74,7 @@ The sources now keep their credit through a backfill, and the brokers replicate 
 ## The answer, at 53533413
 
 [docs/capacity.md](../docs/capacity.md) has the figures, and [time-breakdown.md](time-breakdown.md#full-state-at-53533413) their causes. **The backfill still misses by a factor of three.**
-The silent leader, the rescale and the restart of one group met their targets, and the drain missed by 3%. The check of the output is incomplete.
+The silent leader, the rescale and the restart of one group met their targets, and the drain missed by 3%. `weir verify` accepted 385 commits, 1,814,725,403 records and 1,292,791,927 rows.
 The generators kept their pace. The servers were as before, but without `replica.fetch.max.bytes`, and with larger listen queues and follower buffers.
 
 **The run is weaker than planned.** It lasted 570 s instead of 1,140, and no case has three valid results:
