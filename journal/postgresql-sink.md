@@ -58,3 +58,6 @@ Sending those settings from the reachability probe failed `PostgresProbeTest`, w
 Chunks are saved before they are published, so a refused value would stop the job permanently. NUL was the known case; a text key above the B-tree limit of 2,704 bytes is another.
 Replacing NUL alone would merge two keys, so an altered key gets a digest of the original.
 That was replaced by a halt; see [keys and values](keys-and-values.md).
+
+**Behind a pooler, a new session could get the backend that it had just terminated.** The old owner's transaction ends between the look-up and the signal, and the backend returns to the pool.
+Opening then failed with a passing error, which `PostgresPoolerTest` met once on a loaded machine. It is now repeated on a new connection. No test forces that race.

@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes each checkpoint in one SQL transaction, into one table for each stream. */
 final class PostgresSink implements Sink {
+  /**
+   * A pooler may hand a new session the very backend that this session has just terminated. The
+   * server reports that as 57P01, and PgBouncer as 08P01.
+   */
+  private static final Set<String> TERMINATION_STATES = Set.of("57P01", "08P01");
+
+  private static final int MAX_OPEN_ATTEMPTS = 3;
+
   /** The SQLSTATEs of a duplicate catalog row, schema, table and row type. */
   private static final Set<String> DUPLICATE_OBJECT_STATES =
       Set.of("23505", "42P06", "42P07", "42710");
@@ -131,21 +139,30 @@ final class PostgresSink implements Sink {
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
     Map<String, StreamTable> tables = describeTables(context.getStreams());
-    try {
-      Database database = Database.openConnection(location, password);
+    for (int attempt = 1; ; attempt++) {
       try {
-        return new PostgresSession(
-            location,
-            database,
-            new WriterPool(() -> Database.openConnection(location, password)),
-            tables,
-            context);
-      } catch (SQLException | IOException | RuntimeException exception) {
-        database.close();
-        throw exception;
+        return tryOpenSession(tables, context);
+      } catch (SQLException exception) {
+        boolean isTerminated = TERMINATION_STATES.contains(String.valueOf(exception.getSQLState()));
+        if (!isTerminated || attempt == MAX_OPEN_ATTEMPTS)
+          throw Database.convertFailure(location, exception);
       }
-    } catch (SQLException exception) {
-      throw Database.convertFailure(location, exception);
+    }
+  }
+
+  private SinkSession tryOpenSession(Map<String, StreamTable> tables, SessionContext context)
+      throws SQLException, IOException {
+    Database database = Database.openConnection(location, password);
+    try {
+      return new PostgresSession(
+          location,
+          database,
+          new WriterPool(() -> Database.openConnection(location, password)),
+          tables,
+          context);
+    } catch (SQLException | IOException | RuntimeException exception) {
+      database.close();
+      throw exception;
     }
   }
 
