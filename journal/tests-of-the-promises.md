@@ -35,7 +35,7 @@ The checker's first version failed one run: an erasure also deletes bills that n
 | One named topic in two sinks, or the input as a named topic, was accepted; rows were committed before a halt | Refused now, and repeated |
 | `weir verify` ignored `STREAM.topic`, and reported correct bills as missing | Refused now |
 | Two jobs that name one empty topic both start, and one halts at the first rows. No row was lost or repeated | The manual forbids it |
-| An Avro field that was a plain `long` can become `timestamp-micros` without a refusal | Open |
+| An Avro field that was a plain `long` can become `timestamp-micros` without a refusal | Refused now |
 
 ## Review of changed tests
 
@@ -45,3 +45,9 @@ The checker's first version failed one run: an erasure also deletes bills that n
 - `SinksChecker.checkSave` is narrower, as the manual now says: each planned change may exceed a full backlog by its checkpoint. It trusts the engine's `isLast`.
 
 Not tested: a real Schema Registry (the mock accepts every schema), power loss, a ZooKeeper ensemble, and the brief's scale.
+
+## The last runs
+
+At `1e9ba19c`, the main run was repeated with Kafka, PostgreSQL and Iceberg at once: 2,394,084 records, 45 faults and commands, 18 erasures, 28,976 reads and a job from a savepoint, with no wrong row.
+Jobs that three earlier releases had saved resumed exactly on that commit, and `weir chaos` passed with three sinks.
+At `385ea14e`, all 46 mutations were detected, and 2 of 1,500 new seeds (701270 and 701307) missed only P5, with 12 and 2 KB for staged output.
