@@ -52,7 +52,7 @@ public record JobRecord(
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
           "job",
-          5,
+          6,
           JobRecord.class,
           MetadataStore.MAX_VALUE_BYTES / 10 * 9,
           new JobRecordMigration());

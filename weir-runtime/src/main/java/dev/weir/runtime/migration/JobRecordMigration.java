@@ -6,9 +6,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.api.sink.Sinks;
 
 /**
- * Converts job records of versions 1 to 4, which have one sink. Versions 1 to 3 have no spec.
- * Version 1 has no {@code shares}. Version 3 has {@code requestIds}, whose entries are {@code ID},
- * {@code refused:ID}, {@code withdrawn:ID} or {@code stop:ID:SAVEPOINT}.
+ * Converts job records of versions 1 to 5. The components that version 6 adds are absent in them.
+ * Versions 1 to 4 have one sink. Versions 1 to 3 have no spec. Version 1 has no {@code shares}.
+ * Version 3 has {@code requestIds}, whose entries are {@code ID}, {@code refused:ID}, {@code
+ * withdrawn:ID} or {@code stop:ID:SAVEPOINT}.
  */
 public final class JobRecordMigration implements Migration {
   @Override
