@@ -45,7 +45,7 @@ public record CheckpointManifest(
     @Nullable Map<String, CheckpointRef> predecessors,
     @Nullable Erasure erasure) {
   public static final DocumentFormat<CheckpointManifest> FORMAT =
-      new DocumentFormat<>("manifest", 8, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
+      new DocumentFormat<>("manifest", 9, CheckpointManifest.class, /* maxPlainBytes= */ 32 << 10);
 
   public CheckpointManifest {
     replacedSources = Objects.requireNonNullElse(replacedSources, List.of());
