@@ -16,6 +16,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +145,47 @@ final class SeveralSinksTest {
               .hasMessageContaining("The sink accounts has not published checkpoint");
           assertThat(run.getJobStatus().savepoints()).isEqualTo(savepoints);
           run.waitForOutputOfReadableInput();
+        });
+  }
+
+  /** Otherwise no column separates the rows that a job from that checkpoint emits again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsCommitAtEachSavepointAndBackup(boolean hasCommitInterval, @TempDir Path directory) {
+    AtomicInteger seedCount = new AtomicInteger();
+    runWithLake(
+        run -> {
+          if (hasCommitInterval)
+            run.job.listSinks().getLast().setCommitInterval(Duration.ofHours(1));
+        },
+        (run, lake) -> {
+          String name = run.job.getName();
+          String location = directory.resolve("seed" + seedCount.getAndIncrement()).toString();
+          startOutage(run, lake);
+          run.loop.sleepFor(Duration.ofSeconds(2).toNanos());
+          upgradeJob(run, "/second");
+          List<Long> checkpoints = new ArrayList<>(run.getJobStatus().savepoints());
+          ClusterControl leader = sendRequest(run, CompletableFuture::completedFuture);
+          List<CompletableFuture<Long>> requests = new ArrayList<>();
+          for (int index = 0; index < 3; index++) {
+            run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
+            requests.add(
+                index == 1
+                    ? leader
+                        .createBackup(name, new BackupRequest(location, name, null, 1))
+                        .thenApply(BackupResult::checkpoint)
+                    : leader.createSavepoint(name));
+          }
+          run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
+          run.workers.forEach(lake.getService()::endOutage);
+          run.waitUntil("all answers", () -> requests.stream().allMatch(CompletableFuture::isDone));
+          requests.forEach(request -> checkpoints.add(request.join()));
+
+          assertThat(checkpoints).hasSize(4);
+          for (SimulatedSink sink : run.job.listSinks())
+            assertThat(sink.getPublications())
+                .extracting(publication -> publication.commit().checkpoint())
+                .containsAll(checkpoints);
         });
   }
 

@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * Loads the next batch of one sink, and extends its range in the job's record where that is
  * permitted. Runs in the attempt's event loop.
  *
- * <p>Invariant: a batch has exactly the range of the sink's durable {@link SinkPosition}.
+ * <p>Invariant: a batch has exactly the range of the sink's durable {@link SinkPosition}, and no
+ * range spans the checkpoint of a savepoint or backup.
  */
 record BatchSelector(
     JobContext job,
@@ -46,8 +47,11 @@ record BatchSelector(
     backlog.loadRefs(
         first,
         () -> {
-          List<CheckpointRef> refs =
-              backlog.listRefs(first, maxRowCount.isPresent() ? Long.MAX_VALUE : recordedLast);
+          long maxLast =
+              maxRowCount.isPresent()
+                  ? job.retained().findCommitBoundary(recordedLast)
+                  : recordedLast;
+          List<CheckpointRef> refs = backlog.listRefs(first, maxLast);
           loadBatch(
               refs,
               maxRowCount.orElse(Long.MAX_VALUE),

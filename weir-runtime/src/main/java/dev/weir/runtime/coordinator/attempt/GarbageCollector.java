@@ -38,7 +38,7 @@ public final class GarbageCollector {
   private final ShareMarkers markers;
   private final SweepSchedule sweeps = new SweepSchedule();
   private final List<SavedChanges> unappliedChanges = new ArrayList<>();
-  private final List<CheckpointRef> retainedCheckpoints = new ArrayList<>();
+
   private CheckpointLog collectedLog = CheckpointLog.EMPTY;
   private boolean wasActive;
   private boolean needsSweep;
@@ -64,25 +64,14 @@ public final class GarbageCollector {
   }
 
   /**
-   * Treats {@code checkpoint}, which the record still has, as a savepoint until {@link
-   * #releaseCheckpoint}. A later term does not, but it also fences this term's next write.
-   */
-  public void retainCheckpoint(CheckpointRef checkpoint) {
-    retainedCheckpoints.add(checkpoint);
-  }
-
-  public void releaseCheckpoint(CheckpointRef checkpoint) {
-    retainedCheckpoints.remove(checkpoint);
-  }
-
-  /**
    * Starts a collection if a checkpoint was published or a savepoint deleted since the last one, or
    * if a sweep is due. A job that ends is swept once.
    */
   public void collectIfDue() {
     JobRecord record =
         job.getRecord()
-            .withCheckpoints(job.getRecord().checkpoints().withRetained(retainedCheckpoints));
+            .withCheckpoints(
+                job.getRecord().checkpoints().withRetained(job.retained().listUnrecorded()));
     CheckpointLog log = record.getRetainedCheckpoints();
     if (isRunning || log.published() == null) return;
     boolean hasChanged =

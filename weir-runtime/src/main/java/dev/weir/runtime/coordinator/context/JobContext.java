@@ -21,7 +21,8 @@ public record JobContext(
     JobRecordStore store,
     ObjectTracker objects,
     ManifestCache manifests,
-    JobHistory history) {
+    JobHistory history,
+    RetainedCheckpoints retained) {
   private static final int MAX_NAMES_PER_COMMAND = 1000;
 
   public JobRecord getRecord() {

@@ -13,6 +13,7 @@ import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
 import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
@@ -60,7 +61,14 @@ public final class JobBackups {
                 .findLastCheckpoint()
                 .orElseThrow(() -> createRefusal("The job has not taken a checkpoint yet"));
     BackupTarget target = new BackupTarget(request.location(), request.name());
-    controller.getCollector().retainCheckpoint(checkpoint);
+    return job.retained()
+        .retainForCopy(
+            new PendingCopy(checkpoint, target),
+            () -> writeBackup(request, target, record, checkpoint));
+  }
+
+  private CompletableFuture<BackupResult> writeBackup(
+      BackupRequest request, BackupTarget target, JobRecord record, CheckpointRef checkpoint) {
     return callStores(
             () ->
                 new BackupWriter(
@@ -73,8 +81,7 @@ public final class JobBackups {
             writer ->
                 callStores(writer::planCopies)
                     .thenCompose(copies -> runCopies(request, record, writer, copies))
-                    .whenComplete((_, _) -> closeWriter(writer)))
-        .whenComplete((_, _) -> controller.getCollector().releaseCheckpoint(checkpoint));
+                    .whenComplete((_, _) -> closeWriter(writer)));
   }
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */

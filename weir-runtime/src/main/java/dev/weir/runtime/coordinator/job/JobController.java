@@ -19,6 +19,7 @@ import dev.weir.runtime.coordinator.context.JobHistory;
 import dev.weir.runtime.coordinator.context.JobRecordStore;
 import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.context.ManifestCache;
+import dev.weir.runtime.coordinator.context.RetainedCheckpoints;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.coordinator.membership.InputEnds;
 import dev.weir.runtime.coordinator.membership.RestartPolicy;
@@ -136,10 +137,11 @@ public final class JobController implements AttemptListener {
             store,
             objects,
             new ManifestCache(objects),
-            new JobHistory(store.getRecord().name(), leader));
+            new JobHistory(store.getRecord().name(), leader),
+            new RetainedCheckpoints(store));
     placements = new PlacementPolicy(this, taskCounter, reservations);
     collector = new GarbageCollector(job);
-    verifier = new SavepointVerifier(job, collector);
+    verifier = new SavepointVerifier(job);
     backups = new JobBackups(this);
     publicationWaits = new PublicationWaits(this);
     savepointScheduler = new SavepointScheduler(this);

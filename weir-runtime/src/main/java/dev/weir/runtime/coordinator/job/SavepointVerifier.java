@@ -5,8 +5,8 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.collection.TableSelection;
 import dev.weir.runtime.collection.VerificationMark;
 import dev.weir.runtime.collection.VerificationMarks;
-import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
 import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.coordinator.job.VerificationPass.Result;
 import dev.weir.state.KeyGroups;
@@ -47,7 +47,7 @@ final class SavepointVerifier {
   private static final long MAX_UNVERIFIED_BYTES_PER_WORKER = 1L << 30;
 
   private final JobContext job;
-  private final GarbageCollector collector;
+
   private final VerificationMarks marks;
   private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
 
@@ -61,9 +61,9 @@ final class SavepointVerifier {
   private StoreRequests.@Nullable Group periodicRequests;
   private long pollNanos;
 
-  SavepointVerifier(JobContext job, GarbageCollector collector) {
+  SavepointVerifier(JobContext job) {
     this.job = job;
-    this.collector = collector;
+
     marks = new VerificationMarks(job.createRetryingObjects(), job.leader().platform().scheduler());
     pollNanos = job.leader().getNanos();
   }
@@ -131,9 +131,12 @@ final class SavepointVerifier {
   <T> CompletableFuture<T> verifyCheckpoint(
       CheckpointRef checkpoint,
       Function<SortedMap<String, String>, CompletableFuture<T>> lossHandler) {
-    return callRetaining(
-        checkpoint,
-        () -> checkAllTables(checkpoint).thenCompose(result -> lossHandler.apply(result.losses())));
+    return job.retained()
+        .retainForCopy(
+            new PendingCopy(checkpoint, /* backupTarget= */ null),
+            () ->
+                checkAllTables(checkpoint)
+                    .thenCompose(result -> lossHandler.apply(result.losses())));
   }
 
   /**
@@ -232,8 +235,7 @@ final class SavepointVerifier {
 
   private <T> CompletableFuture<T> callRetaining(
       CheckpointRef checkpoint, Supplier<CompletableFuture<T>> action) {
-    collector.retainCheckpoint(checkpoint);
-    return action.get().whenComplete((_, _) -> collector.releaseCheckpoint(checkpoint));
+    return job.retained().retainForRead(checkpoint, action);
   }
 
   private CompletableFuture<CheckpointManifest> readManifest(CheckpointRef checkpoint) {
