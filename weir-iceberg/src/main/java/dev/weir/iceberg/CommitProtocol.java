@@ -5,13 +5,17 @@ import dev.weir.api.sink.FencedException;
 import dev.weir.iceberg.CommitState.Publication;
 import dev.weir.iceberg.TableCommits.Change;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +68,19 @@ final class CommitProtocol {
   /** Halts unless the table shows exactly the publications that are complete. */
   void checkTable(String name, Table table) {
     long expected = state.findTableCheckpoint(name);
-    long actual = TableCommits.findCheckpoint(table);
+    long actual =
+        TableLineage.findCheckpoint(table)
+            .orElseThrow(
+                () ->
+                    catalog.createHalt(
+                        name,
+                        ("is behind the table %s, or cannot prove that it is not: it was rolled back, replaced or overwritten, and no file has rows of checkpoint %d."
+                                + " Undo that change, or use a new output and state. If the table has all rows that it should have, set its property %s to %d and resume")
+                            .formatted(
+                                CommitTable.NAME,
+                                expected,
+                                TableLineage.SNAPSHOT_PROPERTY,
+                                table.currentSnapshot().snapshotId())));
     if (actual == expected) return;
     throw catalog.createHalt(
         name,
@@ -81,7 +97,9 @@ final class CommitProtocol {
           for (String name : publication.shards().keySet()) {
             Table table = catalog.loadTable(name);
             checkTable(name, table);
-            files.put(name, readFiles(publication, name, table));
+            TableFiles written = readFiles(publication, name, table);
+            checkDeleteScope(name, table, written.files());
+            files.put(name, written);
           }
           // If only the commit table gets a row, that commit is also the decision.
           if (files.size() > 1) changeState(state.withPending(publication), null, List.of());
@@ -99,6 +117,24 @@ final class CommitProtocol {
     }
   }
 
+  /** The deletes of a partition apply only to files of the partitioning that they were made for. */
+  private void checkDeleteScope(String name, Table table, List<ContentFile<?>> files) {
+    if (table.specs().size() == 1 || table.currentSnapshot() == null) return;
+    Set<Integer> specIds = new HashSet<>();
+    for (ContentFile<?> file : files) {
+      if (file instanceof DeleteFile && file.partition().size() > 0) specIds.add(file.specId());
+    }
+    if (specIds.isEmpty()) return;
+    for (ManifestFile manifest : table.currentSnapshot().dataManifests(table.io())) {
+      if (!manifest.hasAddedFiles() && !manifest.hasExistingFiles()) continue;
+      if (specIds.equals(Set.of(manifest.partitionSpecId()))) continue;
+      throw catalog.createHalt(
+          name,
+          "has files with the partition spec %d, which the upserts that were written for the spec %s would not replace. Roll back the rewrite of those files, drop the table's partition fields, and resume"
+              .formatted(manifest.partitionSpecId(), specIds));
+    }
+  }
+
   private record TableFiles(Table table, List<ContentFile<?>> files) {}
 
   private static TableFiles readFiles(Publication publication, String name, Table table)
@@ -113,7 +149,7 @@ final class CommitProtocol {
     Map<String, TableFiles> filesByTable = new LinkedHashMap<>();
     for (String name : pending.shards().keySet()) {
       Table table = catalog.loadTable(name);
-      if (TableCommits.findCheckpoint(table) == pending.checkpoint()) continue;
+      if (TableLineage.hasCheckpoint(table, pending.checkpoint())) continue;
       try {
         TableFiles files = readFiles(pending, name, table);
         for (ContentFile<?> file : files.files()) {
@@ -141,8 +177,9 @@ final class CommitProtocol {
       TableCommits.commitChange(
           entry.getValue().table(),
           table -> {
-            if (TableCommits.findCheckpoint(table) == checkpoint) return Optional.empty();
+            if (TableLineage.hasCheckpoint(table, checkpoint)) return Optional.empty();
             checkTable(entry.getKey(), table);
+            checkDeleteScope(entry.getKey(), table, entry.getValue().files());
             return Optional.of(new Change(checkpoint, entry.getValue().files(), Map.of()));
           });
     }

@@ -95,6 +95,22 @@ record CommitState(
     return session + "-" + (last == null ? 0 : last.checkpoint());
   }
 
+  /**
+   * Returns the abandoned directories whose files no catalog that the job accepts can refer to,
+   * once the job has recorded {@link #last} as published. This catalog may be a copy that lacks one
+   * publication, whose directory it takes for abandoned; two later ones outdate the original.
+   */
+  List<String> listDeletableDirectories() {
+    long lastBase = last == null ? 0 : parseBaseCheckpoint(last.directory());
+    return abandonedDirectories.stream()
+        .filter(directory -> parseBaseCheckpoint(directory) < lastBase)
+        .toList();
+  }
+
+  private static long parseBaseCheckpoint(String directory) {
+    return Long.parseLong(directory.substring(directory.lastIndexOf('-') + 1));
+  }
+
   CommitState withSession(String newJobId, long newEpoch, String newSession) {
     List<String> abandoned = new ArrayList<>(abandonedDirectories);
     if (!session.isEmpty() && pending == null) abandoned.add(formatNextDirectory());

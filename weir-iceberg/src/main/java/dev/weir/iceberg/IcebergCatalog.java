@@ -58,7 +58,10 @@ public final class IcebergCatalog implements AutoCloseable {
       properties.put(CatalogProperties.WAREHOUSE_LOCATION, location.warehouse());
     properties.put(CatalogProperties.FILE_IO_IMPL, WarehouseFileIo.class.getName());
     if (location.configFile() != null) properties.putAll(readConfigFile(location.configFile()));
-    catalog = isJdbc ? new JdbcCatalog() : new RESTCatalog();
+    catalog =
+        isJdbc
+            ? new JdbcCatalog(null, DurableClientPool::new, /* initializeCatalogTables= */ true)
+            : new RESTCatalog();
     try {
       catalog.initialize(location.catalogName(), properties);
     } catch (RuntimeException failure) {
@@ -73,6 +76,8 @@ public final class IcebergCatalog implements AutoCloseable {
     properties.put(CatalogProperties.URI, settings.url());
     properties.put("jdbc.connectTimeout", "10");
     properties.put("jdbc.socketTimeout", "30");
+    // The library continues a transaction after it has lost the race to create its tables.
+    properties.put("jdbc.autosave", "always");
     settings.properties().forEach((name, value) -> properties.put("jdbc." + name, value));
     String password = System.getenv("PGPASSWORD");
     if (password != null) properties.put("jdbc.password", password);

@@ -25,7 +25,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.iceberg.Table;
 
-/** One publisher's transactions, and the maintenance between them. */
+/**
+ * One publisher's transactions, and the maintenance between them.
+ *
+ * <p>Invariant: no file is deleted before the first commit. Until the engine has compared the last
+ * commit with the job's state, the catalog may be an outdated copy.
+ */
 final class IcebergSession implements SinkSession {
   private static final int COMMITS_PER_MAINTENANCE = 10;
 
@@ -38,6 +43,7 @@ final class IcebergSession implements SinkSession {
   private final Optional<CommitRecord> lastCommit;
   private boolean hasOpenTransaction;
   private long commitCount;
+  private List<String> deletedDirectories = List.of();
 
   /** Creates a session whose {@link #close} closes {@code catalog}. */
   IcebergSession(IcebergCatalog catalog, SessionContext context) throws IOException {
@@ -49,11 +55,8 @@ final class IcebergSession implements SinkSession {
     }
     protocol = new CommitProtocol(catalog, (state, session) -> claimState(state, session, context));
     lastCommit = protocol.getState().findLastCommit();
-    protocol.runFenced(this::checkTables);
+    protocol.runFenced(this::loadCheckedTables);
     maintenance = new TableMaintenance(catalog);
-    maintenance.deleteAbandonedFiles(tableNames, protocol.getState());
-    Publication last = protocol.getState().last();
-    if (last != null) maintenance.deleteFileLists(last);
   }
 
   private CommitState claimState(CommitState state, String session, SessionContext context)
@@ -72,12 +75,15 @@ final class IcebergSession implements SinkSession {
     return state.withSession(context.getJobId(), context.getEpoch(), session);
   }
 
-  private void checkTables() {
+  private List<Table> loadCheckedTables() {
+    List<Table> tables = new ArrayList<>();
     for (OutputSchema<?> stream : streams) {
       Table table = catalog.loadTable(stream.name());
       protocol.checkTable(stream.name(), table);
       new TableDefinitions(catalog).checkLayout(stream, table);
+      tables.add(table);
     }
+    return tables;
   }
 
   @Override
@@ -92,7 +98,12 @@ final class IcebergSession implements SinkSession {
     if (hasOpenTransaction)
       throw new IOException("The session's previous transaction was not committed");
     hasOpenTransaction = true;
-    catalog.runAction(() -> protocol.runFenced(this::checkTables));
+    catalog.runAction(
+        () ->
+            protocol.runFenced(
+                () -> {
+                  for (Table table : loadCheckedTables()) TableCommits.markCurrentSnapshot(table);
+                }));
     Map<String, List<Integer>> shards = new TreeMap<>(Map.of(CommitTable.NAME, List.of(0)));
     for (Shard shard : rowCounts.keySet())
       shards.computeIfAbsent(shard.stream(), _ -> new ArrayList<>()).add(shard.index());
@@ -144,12 +155,17 @@ final class IcebergSession implements SinkSession {
       encoder.appendRow(publication.commitRecord());
       writer.writeShard(
           new Shard(CommitTable.NAME, 0), new ArrayDeque<>(List.of(encoder.finishChunk()))::poll);
+      CommitState previous = protocol.getState();
       catalog.runAction(() -> protocol.commitPublication(publication));
       hasOpenTransaction = false;
       maintenance.deleteFileLists(publication);
-      if (commitCount++ % COMMITS_PER_MAINTENANCE != 0) return;
-      maintenance.deleteAbandonedFiles(tableNames, protocol.getState());
-      maintenance.expireSnapshots(tableNames);
+      if (commitCount == 0 && previous.last() != null) maintenance.deleteFileLists(previous.last());
+      boolean isMaintenanceDue = commitCount++ % COMMITS_PER_MAINTENANCE == 0;
+      List<String> directories = previous.listDeletableDirectories();
+      if (isMaintenanceDue || !directories.equals(deletedDirectories))
+        maintenance.deleteAbandonedFiles(tableNames, directories);
+      deletedDirectories = directories;
+      if (isMaintenanceDue) maintenance.expireSnapshots(tableNames);
     }
   }
 }

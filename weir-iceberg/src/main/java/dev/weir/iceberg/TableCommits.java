@@ -17,8 +17,6 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.util.PropertyUtil;
-import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  * reported as failed, although a repeated request can fail because the first one succeeded.
  */
 final class TableCommits {
-  /** The checkpoint of a table's latest rows, as a table property and in a snapshot's summary. */
-  static final String CHECKPOINT_PROPERTY = "weir.checkpoint";
-
-  /** The sequence number of the snapshot that has set the property {@link #CHECKPOINT_PROPERTY}. */
-  private static final String SEQUENCE_PROPERTY = "weir.sequence-number";
-
   private static final int MAX_TRY_COUNT = 10;
   private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(20);
 
@@ -42,7 +34,7 @@ final class TableCommits {
    * One snapshot. Even a change of only properties has one, because a REST catalog compares only
    * the current snapshot.
    *
-   * @param checkpoint the checkpoint of {@code files}, or null if there are none
+   * @param checkpoint the checkpoint that the table shows afterwards, or null to record none
    */
   record Change(
       @Nullable Long checkpoint, List<ContentFile<?>> files, Map<String, String> properties) {}
@@ -79,14 +71,18 @@ final class TableCommits {
   private static void stageChange(BaseTransaction transaction, Change change) {
     SnapshotUpdate<?> snapshot = addFiles(transaction, change.files());
     String checkpoint = change.checkpoint() == null ? null : change.checkpoint().toString();
-    if (checkpoint != null) snapshot.set(CHECKPOINT_PROPERTY, checkpoint);
+    if (checkpoint != null) snapshot.set(TableLineage.CHECKPOINT_PROPERTY, checkpoint);
     snapshot.commit();
     UpdateProperties properties = transaction.updateProperties();
     if (checkpoint != null) {
-      long sequenceNumber = transaction.currentMetadata().currentSnapshot().sequenceNumber();
-      properties
-          .set(CHECKPOINT_PROPERTY, checkpoint)
-          .set(SEQUENCE_PROPERTY, Long.toString(sequenceNumber));
+      Snapshot created = transaction.currentMetadata().currentSnapshot();
+      properties.set(TableLineage.SNAPSHOT_PROPERTY, Long.toString(created.snapshotId()));
+      if (!checkpoint.equals(
+          transaction.startMetadata().properties().get(TableLineage.CHECKPOINT_PROPERTY))) {
+        properties
+            .set(TableLineage.CHECKPOINT_PROPERTY, checkpoint)
+            .set(TableLineage.SEQUENCE_PROPERTY, Long.toString(created.sequenceNumber()));
+      }
     }
     change.properties().forEach(properties::set);
     properties.commit();
@@ -105,18 +101,20 @@ final class TableCommits {
   }
 
   /**
-   * Returns the checkpoint of the latest rows that readers of {@code table} see, or 0. The
-   * snapshots reveal a rollback, and the property outlasts their expiry. The result is also 0 after
-   * a rollback to a snapshot whose checkpoint has expired.
+   * If another engine has made the current snapshot, adds an empty one with the table's checkpoint.
+   * Readers select snapshots by that, and an expiry may keep only the latest.
    */
-  static long findCheckpoint(Table table) {
-    if (table.currentSnapshot() == null) return 0;
-    long sequenceNumber = PropertyUtil.propertyAsLong(table.properties(), SEQUENCE_PROPERTY, 0);
-    for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
-      String checkpoint = snapshot.summary().get(CHECKPOINT_PROPERTY);
-      if (checkpoint != null) return Long.parseLong(checkpoint);
-      if (snapshot.sequenceNumber() < sequenceNumber) return 0;
-    }
-    return Long.parseLong(table.properties().getOrDefault(CHECKPOINT_PROPERTY, "0"));
+  static void markCurrentSnapshot(Table table) throws IOException {
+    commitChange(
+        table,
+        current -> {
+          Snapshot snapshot = current.currentSnapshot();
+          if (snapshot == null || snapshot.summary().containsKey(TableLineage.CHECKPOINT_PROPERTY))
+            return Optional.empty();
+          long checkpoint = TableLineage.findCheckpoint(current).orElse(0);
+          return checkpoint == 0
+              ? Optional.empty()
+              : Optional.of(new Change(checkpoint, List.of(), Map.of()));
+        });
   }
 }

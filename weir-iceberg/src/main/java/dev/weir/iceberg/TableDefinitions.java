@@ -19,6 +19,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class TableDefinitions {
   /** The column with the checkpoint of the commit that added a row. */
   static final String CHECKPOINT_COLUMN = "weir_checkpoint";
+
+  /** No column can have a partition field's name, and the default, COLUMN_day, is a likely one. */
+  private static final String PARTITION_FIELD = "weir_day";
 
   /** The upsert key's column names as a list; empty for an append stream. */
   private static final String KEY_PROPERTY = "weir.upsert-key";
@@ -91,7 +95,18 @@ final class TableDefinitions {
   /** Creates the stream's table, or adds the columns that it lacks. */
   void prepareTable(OutputSchema<?> stream) {
     String name = stream.name();
-    Table table = catalog.findTable(name).orElseGet(() -> createTable(stream));
+    try {
+      addMissingColumns(stream, catalog.findTable(name).orElseGet(() -> createTable(stream)));
+    } catch (IllegalArgumentException | ValidationException refusal) {
+      throw catalog.createHalt(
+          name,
+          "cannot have the columns of its stream: %s. Rename the column, or the stream"
+              .formatted(refusal.getMessage()));
+    }
+  }
+
+  private void addMissingColumns(OutputSchema<?> stream, Table table) {
+    String name = stream.name();
     checkLayout(stream, table);
     List<NestedField> addedFields =
         createSchema(stream).columns().stream()
@@ -177,10 +192,12 @@ final class TableDefinitions {
     Schema schema = createSchema(stream);
     PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
     String timeColumn = catalog.getLocation().timeColumns().get(stream.name());
-    if (timeColumn != null) spec.day(timeColumn);
+    if (timeColumn != null) spec.day(timeColumn, PARTITION_FIELD);
     Map<String, String> properties = new HashMap<>();
     properties.put(KEY_PROPERTY, listUpsertKey(stream).toString());
     properties.put(TableProperties.FORMAT_VERSION, "2");
+    // TableLineage needs the column's bounds, which by default only the first 100 columns have.
+    properties.put(TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX + CHECKPOINT_COLUMN, "full");
     properties.put(
         TableProperties.MAX_SNAPSHOT_AGE_MS, Long.toString(SNAPSHOT_RETENTION.toMillis()));
     properties.put(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");

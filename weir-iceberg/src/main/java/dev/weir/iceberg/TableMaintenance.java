@@ -38,14 +38,14 @@ final class TableMaintenance {
   }
 
   /** A paused worker may write to an abandoned directory at any time, so this is repeated. */
-  void deleteAbandonedFiles(Collection<String> tableNames, CommitState state) {
-    if (state.abandonedDirectories().isEmpty()) return;
+  void deleteAbandonedFiles(Collection<String> tableNames, List<String> directories) {
+    if (directories.isEmpty()) return;
     for (String name : tableNames) {
       runTask(
           name,
           "delete the files of failed attempts",
           table -> {
-            for (String directory : state.abandonedDirectories())
+            for (String directory : directories)
               new TransactionFiles(table, directory).deleteAllFiles();
           });
     }
@@ -58,6 +58,7 @@ final class TableMaintenance {
           name,
           "expire the snapshots",
           table -> {
+            if (!name.equals(CommitTable.NAME)) TableCommits.markCurrentSnapshot(table);
             if (PropertyUtil.propertyAsBoolean(table.properties(), TableProperties.GC_ENABLED, true)
                 && !table.expireSnapshots().apply().isEmpty()) table.expireSnapshots().commit();
           });

@@ -12,7 +12,7 @@ import java.util.Map;
 
 /** A JDBC catalog in PostgreSQL, and its independent reader. */
 final class CatalogDatabase implements AutoCloseable {
-  private final PostgresServer postgres = PostgresServer.start();
+  final PostgresServer postgres = PostgresServer.start();
   private final String options;
   final IndependentReader reader;
 
@@ -42,13 +42,19 @@ final class CatalogDatabase implements AutoCloseable {
   }
 
   void dropTable(TestOutput output, String name) throws SQLException {
+    executeStatement(
+        "DELETE FROM iceberg_tables WHERE table_namespace = '%s' AND table_name = '%s'"
+            .formatted(output.namespace, name));
+  }
+
+  /** Returns the number of rows that {@code sql} has changed. */
+  int executeStatement(String sql) throws SQLException {
     try (Connection connection =
             DriverManager.getConnection(
                 postgres.getJdbcUrl(), postgres.getUser(), postgres.getPassword());
         Statement statement = connection.createStatement()) {
-      statement.execute(
-          "DELETE FROM iceberg_tables WHERE table_namespace = '%s' AND table_name = '%s'"
-              .formatted(output.namespace, name));
+      statement.execute(sql);
+      return statement.getUpdateCount();
     }
   }
 

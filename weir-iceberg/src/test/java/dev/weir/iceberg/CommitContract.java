@@ -64,10 +64,12 @@ abstract class CommitContract {
     }
     try (SinkSession session = output.openSession(1)) {
       assertThat(session.getLastCommit()).contains(createCommit(1));
-      assertThat(hasFile(abandonedFile)).isFalse();
       output.publishCheckpoint(session, 2);
       assertPublished(2);
+      session.beginTransaction(createCommit(5), Map.of()).commitTransaction();
+      assertThat(hasFile(abandonedFile)).isTrue();
       session.beginTransaction(createCommit(7), Map.of()).commitTransaction();
+      assertThat(hasFile(abandonedFile)).isFalse();
     }
     assertThat(output.sink.readLastCommit()).contains(createCommit(7));
     for (String name : List.of("events", CommitTable.NAME))
@@ -205,7 +207,7 @@ abstract class CommitContract {
     output.queryTable("compact", name, "");
     output.loadTable(name).expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
     assertThat(output.loadTable(name).snapshots())
-        .noneMatch(snapshot -> snapshot.summary().containsKey(TableCommits.CHECKPOINT_PROPERTY));
+        .noneMatch(snapshot -> snapshot.summary().containsKey(TableLineage.CHECKPOINT_PROPERTY));
   }
 
   private String formatDataFile(SinkTransaction transaction) throws IOException {

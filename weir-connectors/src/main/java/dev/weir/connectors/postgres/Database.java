@@ -42,7 +42,7 @@ final class Database implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
 
-  private static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
+  static final String TRANSACTION_RESOLUTION_UNKNOWN = "08007";
 
   /**
    * SQLSTATE classes that no retry resolves: unsupported feature, authentication, missing database
@@ -325,7 +325,7 @@ final class Database implements AutoCloseable {
    * When its wait for a standby is cancelled, the server reports success with a warning. That has
    * no SQLSTATE of its own and its text is localized, so the routine's name identifies it.
    */
-  private static void checkReplicated(@Nullable SQLWarning firstWarning) throws SQLException {
+  static void checkReplicated(@Nullable SQLWarning firstWarning) throws SQLException {
     for (SQLWarning warning = firstWarning; warning != null; warning = warning.getNextWarning()) {
       if (warning instanceof PSQLWarning serverWarning
           && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
