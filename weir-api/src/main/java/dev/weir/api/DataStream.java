@@ -130,6 +130,14 @@ public sealed class DataStream<T>
     return applyFunction(pipeline.createName("forward-saved-keys"), new SavedKeyForwarder<>());
   }
 
+  /**
+   * Declares that this stream's records are dropped. Otherwise the job halts when a function emits
+   * to a side output without a consumer, or to a main output that alone has none.
+   */
+  public void discardRecords() {
+    var _ = applyFunction(pipeline.createName("discard"), (_, _) -> {});
+  }
+
   /** Returns the records of both streams. The order between the two is unspecified. */
   public DataStream<T> unionWith(DataStream<T> other) {
     if (other.pipeline != pipeline)

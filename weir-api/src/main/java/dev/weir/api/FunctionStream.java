@@ -16,8 +16,8 @@ public final class FunctionStream<T> extends DataStream<T> {
   }
 
   /**
-   * Returns the records that the function emits to {@code tag}. Without a consumer they are
-   * discarded.
+   * Returns the records that the function emits to {@code tag}. A record for a tag without a
+   * consumer halts the job; see {@link DataStream#discardRecords}.
    *
    * @throws ConfigurationException if an earlier call passed another tag object with that name,
    *     whose record type may differ

@@ -8,6 +8,7 @@ import dev.weir.api.internal.operator.DistinctValueOperator;
 import dev.weir.api.internal.operator.GroupEnd;
 import dev.weir.api.internal.operator.GroupOperatorFactory;
 import dev.weir.api.internal.operator.KeyAndValue;
+import dev.weir.api.internal.operator.OperatorRuntime;
 import dev.weir.api.internal.operator.RecordBatch;
 import dev.weir.api.internal.operator.RunningAggregateOperator;
 import dev.weir.api.internal.operator.TopOperator;
@@ -125,7 +126,7 @@ public final class GroupedStream<K, T> {
             name,
             (record, context) -> {
               if (end.isBounded() && end.isLate(selectKey(record), context.getRecordWatermark())) {
-                context.emitRecord(lateTag, record);
+                OperatorRuntime.emitLateRecord(context, lateTag, record);
               } else {
                 context.emitRecord(record);
               }

@@ -2,8 +2,9 @@ package dev.weir.api;
 
 /**
  * Adds up a number by key and time before a shuffle. It does what a {@link Combiner} could, in a
- * table of primitives that keeps no record. The engine may add any subset of a group, and a sum
- * wraps on overflow. A sum has the lowest watermark of its parts: decide lateness before summing.
+ * table of primitives that keeps no record. The engine may add any subset of a group, and emits a
+ * sum before it would overflow. A sum has the lowest watermark of its parts: decide lateness before
+ * summing.
  */
 public interface Summation<T> {
   long getKey(T record);

@@ -7,6 +7,7 @@ import dev.weir.api.internal.Pane;
 import dev.weir.api.internal.SessionWindowOperator;
 import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.operator.KeyAndValue;
+import dev.weir.api.internal.operator.OperatorRuntime;
 import dev.weir.api.window.TimeWindow;
 import dev.weir.api.window.WindowFunction;
 import dev.weir.api.window.Windows;
@@ -146,7 +147,7 @@ public final class WindowedStream<K, T> {
       long timestamp = timestampSelector.applyAsLong(record);
       long paneEnd = Math.addExact(timestamp, paneMillis - Math.floorMod(timestamp, paneMillis));
       if ((isSession ? timestamp : paneEnd - 1) < context.getRecordWatermark()) {
-        context.emitRecord(lateTag, record);
+        OperatorRuntime.emitLateRecord(context, lateTag, record);
       } else {
         A accumulator = aggregate.addRecord(aggregate.createAccumulator(), record);
         context.emitRecord(

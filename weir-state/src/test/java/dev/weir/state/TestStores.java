@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One task that is checkpointed and restored, with background jobs that the test runs. */
 final class TestStores implements AutoCloseable {
@@ -27,6 +28,10 @@ final class TestStores implements AutoCloseable {
 
   /** Closes the store, and opens the next one from the saved snapshot. */
   KeyedStore restoreStore() throws IOException {
+    return restoreStore(null);
+  }
+
+  KeyedStore restoreStore(@Nullable DetachedRows rows) throws IOException {
     stores.forEach(KeyedStore::close);
     checkpoint++;
     KeyGroupRange range = KeyGroups.getRange(0, 1);
@@ -40,7 +45,8 @@ final class TestStores implements AutoCloseable {
                 new ObjectNames.Namer(stores.size() + 1, "nonce"),
                 checkpoint + 1,
                 savedHandles,
-                schemas)));
+                schemas),
+            rows));
     return stores.getLast();
   }
 

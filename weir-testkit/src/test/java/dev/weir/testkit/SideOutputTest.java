@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.FunctionStream;
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.OutputTag;
 import dev.weir.api.Pipeline;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +21,11 @@ final class SideOutputTest {
   @Test
   void routesRecordsByTagName() {
     JobResult result =
-        runJob(stream -> stream.getSideOutput(createTag("odd")).writeAppends("odd", FORMAT));
+        runJob(
+            stream -> {
+              stream.getSideOutput(createTag("odd")).writeAppends("odd", FORMAT);
+              stream.getSideOutput(createTag("even")).discardRecords();
+            });
     assertThat(result.getRows("odd")).extracting(row -> row.get("id")).containsExactly(1L, 3L);
   }
 
@@ -29,6 +35,7 @@ final class SideOutputTest {
     JobResult result =
         runJob(
             stream -> {
+              stream.getSideOutput(createTag("odd")).discardRecords();
               stream.getSideOutput(tag).writeAppends("first", FORMAT);
               stream.getSideOutput(tag).writeAppends("second", FORMAT);
             });
@@ -46,6 +53,35 @@ final class SideOutputTest {
                     }))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("two OutputTag objects named \"odd\"");
+  }
+
+  @Test
+  void haltsAtRecordForTagWithoutConsumer() {
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    stream -> stream.getSideOutput(createTag("odd")).writeAppends("odd", FORMAT)))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll(
+            "function split", "side output \"even\"", "[odd]", "discardRecords");
+  }
+
+  @Test
+  void haltsAtRecordForMainOutputThatAloneHasNoConsumer() {
+    assertThatThrownBy(
+            () ->
+                runJob(
+                    stream ->
+                        stream
+                            .getSideOutput(createTag("odd"))
+                            .partitionByLongKey(id -> id, Codecs.LONG)
+                            .<Long>applyFunction(
+                                "copy", _ -> (id, context) -> context.emitRecord(id))
+                            .getSideOutput(createTag("side"))
+                            .unionWith(stream.getSideOutput(createTag("even")))
+                            .writeAppends("ids", FORMAT)))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContainingAll("function copy", "main output");
   }
 
   private static OutputTag<Long> createTag(String name) {

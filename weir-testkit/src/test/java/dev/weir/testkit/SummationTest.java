@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.Pipeline;
 import dev.weir.api.Summation;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -55,9 +56,13 @@ final class SummationTest {
         .toList();
   }
 
-  private static Map<List<Long>, Long> sumByGroup(Stream<Amount> amounts) {
+  /** The values cover the range of {@code long}, so many sums exceed it. */
+  private static Map<List<Long>, BigInteger> sumByGroup(Stream<Amount> amounts) {
     return amounts.collect(
-        Collectors.toMap(amount -> List.of(amount.key(), amount.time()), Amount::value, Long::sum));
+        Collectors.toMap(
+            amount -> List.of(amount.key(), amount.time()),
+            amount -> BigInteger.valueOf(amount.value()),
+            BigInteger::add));
   }
 
   @ParameterizedTest

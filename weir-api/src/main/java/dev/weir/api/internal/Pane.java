@@ -59,8 +59,11 @@ public final class Pane<K, A> {
   /** Compares encodings, as the shuffle does, because a key's {@code equals} may be coarser. */
   private boolean hasSameKey(Pane<K, A> other, Codec<K> keyCodec) {
     return ValueEquality.isSameValue(getKey(), other.getKey())
-        || (getKey().equals(other.key)
-            && Arrays.equals(encodeKey(keyCodec), other.encodeKey(keyCodec)));
+        || (getKey().equals(other.key) && hasSameEncoding(other, keyCodec));
+  }
+
+  private boolean hasSameEncoding(Pane<K, A> other, Codec<K> keyCodec) {
+    return Arrays.equals(encodeKey(keyCodec), other.encodeKey(keyCodec));
   }
 
   private byte[] encodeKey(Codec<K> keyCodec) {
@@ -74,15 +77,26 @@ public final class Pane<K, A> {
 
   public static <K, A> Combiner<Pane<K, A>> createCombiner(
       Codec<K> keyCodec, AggregateFunction<?, A> aggregate) {
+    // A key that formed two groups would lose the order of its records. Other aggregates have none.
+    boolean comparesOnlyEncodings =
+        aggregate.equals(RecordBatch.CONCATENATION)
+            && !keyCodec.equals(Codecs.LONG)
+            && !keyCodec.equals(Codecs.STRING);
     return new Combiner<>() {
       @Override
       public long hashGroup(Pane<K, A> pane) {
-        return (pane.end << 32) + pane.getKey().hashCode();
+        return (pane.end << 32)
+            + (comparesOnlyEncodings
+                ? Arrays.hashCode(pane.encodeKey(keyCodec))
+                : pane.getKey().hashCode());
       }
 
       @Override
       public boolean isSameGroup(Pane<K, A> first, Pane<K, A> second) {
-        return first.end == second.end && first.hasSameKey(second, keyCodec);
+        return first.end == second.end
+            && (comparesOnlyEncodings
+                ? first.hasSameEncoding(second, keyCodec)
+                : first.hasSameKey(second, keyCodec));
       }
 
       @Override

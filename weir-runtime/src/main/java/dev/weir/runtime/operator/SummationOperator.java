@@ -77,7 +77,10 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
     for (int index = 0; index < runLength; index++) {
       int offset = index * FIELD_COUNT;
       int group = runGroups[index];
-      if (group != 0 && groups[group] == run[offset] && groups[group + 1] == run[offset + 1]) {
+      if (group != 0
+          && groups[group] == run[offset]
+          && groups[group + 1] == run[offset + 1]
+          && canAdd(groups[group + 2], run[offset + 2])) {
         groups[group + 2] += run[offset + 2];
       } else {
         runGroups[remainingCount++] = offset;
@@ -91,6 +94,10 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
     int slot = hashGroup(key, time) & mask;
     for (int group; (group = slots[slot]) != 0; slot = (slot + (1 << LINE_BITS) + 1) & mask) {
       if (groups[group] == key && groups[group + 1] == time) {
+        if (!canAdd(groups[group + 2], value)) {
+          emitGroup(group);
+          groups[group + 2] = 0;
+        }
         groups[group + 2] += value;
         return;
       }
@@ -104,16 +111,24 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
 
   @Override
   void emitGroups(int newSlotCount) {
-    for (int group = FIELD_COUNT; group < groupsEnd; group += FIELD_COUNT) {
-      consumer.processRecord(
-          Objects.requireNonNull(
-              summation.createRecord(groups[group], groups[group + 1], groups[group + 2])));
-    }
+    for (int group = FIELD_COUNT; group < groupsEnd; group += FIELD_COUNT) emitGroup(group);
     groupsEnd = FIELD_COUNT;
     Arrays.fill(slots, 0);
     if (newSlotCount != slots.length) {
       slots = new int[newSlotCount];
       groups = new long[newSlotCount]; // At most a quarter of the slots are used.
     }
+  }
+
+  private void emitGroup(int group) {
+    consumer.processRecord(
+        Objects.requireNonNull(
+            summation.createRecord(groups[group], groups[group + 1], groups[group + 2])));
+  }
+
+  /** Returns whether {@code sum + value} does not overflow. */
+  private static boolean canAdd(long sum, long value) {
+    long result = sum + value;
+    return ((sum ^ result) & (value ^ result)) >= 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.runtime.task;
 
 import dev.weir.runtime.exchange.RecordPosition;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +64,25 @@ public final class FailureLatch {
 
   /** Runs user code within a call that only reads state. Its own exceptions are not recorded. */
   void runVisitor(Runnable visitor) {
+    var _ =
+        testVisitor(
+            () -> {
+              visitor.run();
+              return true;
+            });
+  }
+
+  /** Like {@link #runVisitor}, for a visitor that can end its scan. */
+  boolean testVisitor(BooleanSupplier visitor) {
+    boolean continuesScan;
     try {
-      visitor.run();
+      continuesScan = visitor.getAsBoolean();
     } catch (Throwable thrown) {
       visitorException = thrown;
       throw thrown;
     }
     checkNoFailure();
+    return continuesScan;
   }
 
   @SuppressWarnings("ReferenceEquality")

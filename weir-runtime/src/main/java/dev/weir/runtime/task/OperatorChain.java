@@ -212,7 +212,7 @@ public final class OperatorChain {
     stagers.forEach(OutputStager::beginBarrier);
   }
 
-  private List<Node> getNodes() {
+  List<Node> getNodes() {
     return environment.plan().getGraph().nodes();
   }
 

@@ -1,8 +1,11 @@
 package dev.weir.runtime.task;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.OutputTag;
 import dev.weir.api.RecordContext;
+import dev.weir.api.graph.Node;
 import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.operator.OperatorRuntime;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
@@ -18,6 +21,7 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
   final TaskMeter meter;
   final Operator<Object> mainConsumer;
   boolean isInPrefetch;
+  private final Node node;
   private final String sourceName;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
@@ -27,8 +31,17 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
     latch = chain.getLatch();
     meter = chain.getMeter();
     sourceName = chain.findSourceName();
-    mainConsumer = chain.connectConsumers(new Port(nodeIndex, null));
+    node = chain.getNodes().get(nodeIndex);
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
+    Port mainPort = new Port(nodeIndex, null);
+    // A node without any consumer is an unused branch, which affects no output.
+    boolean isMainOmitted =
+        tags.length > 0
+            && chain.getNodes().stream().noneMatch(each -> each.inputs().contains(mainPort));
+    mainConsumer =
+        isMainOmitted
+            ? _ -> handleUnconsumedRecord("its main output")
+            : chain.connectConsumers(mainPort);
     for (OutputTag<?> tag : tags)
       tagConsumers.add(chain.connectConsumers(new Port(nodeIndex, tag)));
   }
@@ -78,8 +91,11 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
     latch.checkNoFailure();
     try {
       for (int index = 0; index < tags.length; index++) {
-        if (tags[index].equals(tag)) tagConsumers.get(index).processRecord(checkRecord(record));
+        if (!tags[index].equals(tag)) continue;
+        tagConsumers.get(index).processRecord(checkRecord(record));
+        return;
       }
+      handleUnconsumedRecord("the side output \"%s\"".formatted(tag));
     } catch (Throwable thrown) {
       latch.recordFailure(thrown);
       throw thrown;
@@ -111,7 +127,16 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
     return Objects.requireNonNull(record, "A function emitted null");
   }
 
+  @Override
   public final boolean hasConsumer(OutputTag<?> tag) {
     return Arrays.asList(tags).contains(tag);
+  }
+
+  /** A source's outputs are optional. Its task decides on invalid records. */
+  private void handleUnconsumedRecord(String outputName) {
+    if (node instanceof SourceNode<?>) return;
+    throw new JobHaltedException(
+        "The function %s emits a record to %s, which has no consumer; the consumed side outputs are %s. Upgrade to a job that consumes that stream, or calls discardRecords() on it."
+            .formatted(node.name(), outputName, Arrays.toString(tags)));
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: up to the <em>horizon</em>, a timer exists exactly if it has a row with a value.
  * Beyond it, a row overrides the runs, and stays until an uploaded snapshot contains it. Writes
- * there need no read, because they are idempotent.
+ * there need no read, because they are idempotent. Without a horizon, no row is a tombstone.
  */
 final class TimerTree {
   private static final int MIN_LOADED_BYTES = 256;
@@ -84,9 +84,13 @@ final class TimerTree {
     if (isBeyondHorizon(key)) {
       tree.writeTombstone(row, key);
     } else if (hasTimer(row)) {
-      tree.removeRowAndLogTombstone(row);
-      maxLoggedTimestamp = Math.max(maxLoggedTimestamp, key.getTime());
+      removeRow(row, key);
     }
+  }
+
+  private void removeRow(int row, EntryKey key) {
+    tree.removeRowAndLogTombstone(row);
+    maxLoggedTimestamp = Math.max(maxLoggedTimestamp, key.getTime());
   }
 
   /** Deletes a timer of the runs that precedes the horizon and has no row. */
@@ -208,7 +212,15 @@ final class TimerTree {
     if (batch.isLast()) {
       horizon = null;
       tree.setResident(true);
+      table.getArena().forEachRow(this::removeIfTombstone);
     }
     table.collectGarbage();
+  }
+
+  /** Moves a tombstone that no snapshot has to the log, and discards any other. */
+  private void removeIfTombstone(int row) {
+    if (hasTimer(row) || table.copyIfFrozen(row) == NO_ROW) return;
+    RowTable.readKey(table.getAddress(row), scratchKey);
+    removeRow(row, scratchKey);
   }
 }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.Aggregates;
 import dev.weir.api.DataStream;
 import dev.weir.api.UpsertResults;
+import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
 import dev.weir.testkit.JobHarness;
 import dev.weir.testkit.JobResult;
 import dev.weir.testkit.TestInput;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -146,6 +149,43 @@ class OrderPropertyTest {
         .hasSameSizeAs(expected.getRows("pairs"))
         .isEqualTo(listRows(expected, "sorted"));
     assertThat(listRows(actual, "top")).hasSize(10).isEqualTo(listRows(expected, "top"));
+  }
+
+  /** Neither kind of key has an {@code equals} that agrees with its encoding. */
+  @Test
+  void keepsTheOrderOfOneOffsetForKeysThatOnlyEncodeEqually() {
+    assertEmissionOrder(sample -> new byte[] {(byte) sample.key()}, Codecs.BYTES);
+    assertEmissionOrder(
+        sample -> sample.key() + 256 * sample.id(),
+        Codecs.<Long>createCodec(
+            "low-byte",
+            (key, output) -> output.writeByte(key.intValue()),
+            input -> (long) input.readByte()));
+  }
+
+  private static <K> void assertEmissionOrder(Function<Sample, K> keySelector, Codec<K> keyCodec) {
+    List<Sample> samples =
+        LongStream.range(0, 200).mapToObj(id -> new Sample(id, id % 20, 0, 0)).toList();
+    TestInput<Long> input = TestInput.fromRecords(List.of(0L));
+    JobResult result =
+        SampleInput.createHarness(
+                (pipeline, connectors) -> {
+                  var keyed =
+                      pipeline
+                          .readSource("input", connectors.getSource(input))
+                          .flatMapRecords(_ -> samples)
+                          .partitionByKey(keySelector, keyCodec, Codecs.forRecord(Sample.class));
+                  numberSamples(keyed.sortByTime("sort", Sample::time).discardLateRecords())
+                      .writeAppends("sorted", Ranked.class);
+                  keyed
+                      .deduplicateRecords("first", Sample::time, Duration.ofDays(1))
+                      .discardLateRecords()
+                      .writeAppends("firsts", Sample.class);
+                })
+            .runJob();
+
+    assertRows(result, "sorted", rankSamples(samples, TIME_ORDER, Integer.MAX_VALUE));
+    assertRows(result, "firsts", samples.subList(0, 20));
   }
 
   /** The samples of the one input record fill many batches. */

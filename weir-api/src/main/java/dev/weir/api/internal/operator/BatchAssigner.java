@@ -38,7 +38,7 @@ public final class BatchAssigner<K, T> implements RecordFunction<T, Pane<K, Reco
     OutputTag<T> lateTag = input.lateTag();
     if (lateTag != null) {
       if (time < context.getRecordWatermark()) {
-        context.emitRecord(lateTag, record);
+        OperatorRuntime.emitLateRecord(context, lateTag, record);
         return;
       }
       EventTimes.checkTime(time);

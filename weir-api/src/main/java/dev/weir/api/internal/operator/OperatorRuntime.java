@@ -1,5 +1,6 @@
 package dev.weir.api.internal.operator;
 
+import dev.weir.api.OutputTag;
 import dev.weir.api.RecordContext;
 
 /** What the built-in operators need from their task. Each {@link RecordContext} implements it. */
@@ -8,6 +9,13 @@ public interface OperatorRuntime<R> {
   static <R> OperatorRuntime<R> fromContext(RecordContext<R> context) {
     return (OperatorRuntime<R>) context;
   }
+
+  /** Emits a late record, unless the job has called {@code discardLateRecords}. */
+  static <S> void emitLateRecord(RecordContext<?> context, OutputTag<S> tag, S record) {
+    if (fromContext(context).hasConsumer(tag)) context.emitRecord(tag, record);
+  }
+
+  boolean hasConsumer(OutputTag<?> tag);
 
   /** Returns the name of the task's source, or "" in a task that runs a keyed function. */
   String getSourceName();
