@@ -28,4 +28,7 @@ public interface ImportContext {
 
   /** Returns the watermark at which the job will start, or {@link Long#MIN_VALUE}. */
   long getWatermark();
+
+  /** Returns whether the input that {@link ImportInput#withTimeMap} names for it is omitted. */
+  boolean isTimeMapOmitted(String name);
 }

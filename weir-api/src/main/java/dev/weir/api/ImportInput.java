@@ -4,6 +4,7 @@ import dev.weir.api.source.InputFormat;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One kind of row from which {@code weir state import} builds a keyed function's state.
@@ -19,6 +20,7 @@ import java.util.function.ToLongFunction;
  * @param keySelector returns a key of that function
  * @param timeSelector see {@link #withTime}
  * @param importerFactory is called once for each range of keys, and one thread calls its result
+ * @param timeMapName see {@link #withTimeMap}
  */
 public record ImportInput<T extends Record>(
     String flagName,
@@ -26,7 +28,8 @@ public record ImportInput<T extends Record>(
     String functionName,
     Function<? super T, ?> keySelector,
     ToLongFunction<? super T> timeSelector,
-    Function<ImportContext, Consumer<T>> importerFactory) {
+    Function<ImportContext, Consumer<T>> importerFactory,
+    @Nullable String timeMapName) {
 
   /** Returns an input whose rows all have the earliest time. */
   public static <T extends Record> ImportInput<T> forRecord(
@@ -36,7 +39,7 @@ public record ImportInput<T extends Record>(
       Function<? super T, ?> keySelector,
       Function<ImportContext, Consumer<T>> importerFactory) {
     return new ImportInput<>(
-        flagName, rowType, functionName, keySelector, _ -> Long.MIN_VALUE, importerFactory);
+        flagName, rowType, functionName, keySelector, _ -> Long.MIN_VALUE, importerFactory, null);
   }
 
   /**
@@ -45,6 +48,21 @@ public record ImportInput<T extends Record>(
    */
   public ImportInput<T> withTime(ToLongFunction<? super T> newTimeSelector) {
     return new ImportInput<>(
-        flagName, rowType, functionName, keySelector, newTimeSelector, importerFactory);
+        flagName,
+        rowType,
+        functionName,
+        keySelector,
+        newTimeSelector,
+        importerFactory,
+        timeMapName);
+  }
+
+  /**
+   * Declares that the rows are the entries of this time map. If the function's other inputs are
+   * imported without this one, the entries up to the watermark count as expired, not as absent.
+   */
+  public ImportInput<T> withTimeMap(String stateName) {
+    return new ImportInput<>(
+        flagName, rowType, functionName, keySelector, timeSelector, importerFactory, stateName);
   }
 }

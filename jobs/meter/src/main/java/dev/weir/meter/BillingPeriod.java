@@ -2,6 +2,7 @@ package dev.weir.meter;
 
 import java.time.Instant;
 import java.time.YearMonth;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
@@ -36,6 +37,18 @@ public record BillingPeriod(int index, String name, long archiveTime) {
     BillingPeriod period = PERIODS_BY_NAME.get(name);
     if (period != null) return period;
     throw new IllegalArgumentException("period is not YYYY-MM from 1999-12 to 2100-01");
+  }
+
+  long computeStart(ZoneId timeZone) {
+    return computeStart(index, timeZone);
+  }
+
+  long computeEnd(ZoneId timeZone) {
+    return computeStart(index + 1, timeZone);
+  }
+
+  private static long computeStart(int index, ZoneId timeZone) {
+    return FIRST_MONTH.plusMonths(index).atDay(1).atStartOfDay(timeZone).toInstant().toEpochMilli();
   }
 
   static BillingPeriod fromMonth(YearMonth month) {

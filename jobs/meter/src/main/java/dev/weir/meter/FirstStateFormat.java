@@ -43,9 +43,9 @@ final class FirstStateFormat {
   }
 
   static TimeMapState<BillingTotals> migratePeriods(
-      StateRegistry registry, Duration retention, TimeMapState<BillingTotals> current) {
+      StateRegistry registry, TimeMapState<BillingTotals> current) {
     return registry.migrateTimeMapState(
-        "periods", TOTALS_CODEC, retention, totals -> totals, current);
+        "periods", TOTALS_CODEC, MeterFunction.TOTALS_RETENTION, totals -> totals, current);
   }
 
   static void migrateMeters(

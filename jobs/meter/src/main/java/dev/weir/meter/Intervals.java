@@ -11,8 +11,8 @@ public final class Intervals {
   public static final long MINUTE_MILLIS = 60_000;
   public static final long WINDOW_MILLIS = 900_000;
 
-  private static final long MIN_TIME = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
-  private static final long END_TIME = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+  static final long MIN_TIME = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  static final long END_TIME = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
 
   private Intervals() {}
 

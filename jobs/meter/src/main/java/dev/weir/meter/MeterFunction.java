@@ -8,6 +8,7 @@ import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.meter.TariffCalendar.Tariff;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,9 @@ import java.util.List;
  * the job watermark marks it as obsolete, and a later reading removes it (journal/window-close.md).
  */
 final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> {
+  /** A period's totals never expire, so that a copy of the state can publish every bill. */
+  static final Duration TOTALS_RETENTION = ChronoUnit.FOREVER.getDuration();
+
   private final ValueState<MeterState> meterState;
   private final OpenWindows openWindows;
   private final TimeMapState<Window> closedWindows;
@@ -44,9 +48,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     earlierPeriods =
         FirstStateFormat.migratePeriods(
             registry,
-            retention,
             registry.declareTimeMapState(
-                "earlier-periods", Codecs.forCompactRecord(BillingTotals.class), retention));
+                "earlier-periods", Codecs.forCompactRecord(BillingTotals.class), TOTALS_RETENTION));
     FirstStateFormat.migrateMeters(registry, meterState, openWindows);
     calendar = new TariffCalendar(parameters.timeZone());
   }
@@ -108,7 +111,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     listBills(context.getKey()).forEach(row -> context.emitRecord(BillingRow.TAG, row));
   }
 
-  /** Deletes the bill of every period up to the latest, because the state forgets expired ones. */
+  /** Deletes the bill of every period up to the latest, because an earlier release expired some. */
   @Override
   public void processErasure(KeyedContext<Long, FeederEnergy> context) {
     if (meterState.getValue() == null) return;
@@ -118,18 +121,27 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
           BillingRow.createDelete(context.getKey(), BillingPeriod.fromIndex(index)));
   }
 
-  /** Returns the current row of each period that has not expired, latest first. */
+  /** Returns the current row of each period, latest first. */
   List<BillingRow> listBills(long meterId) {
     List<BillingRow> rows = new ArrayList<>();
     BillingTotals latest = getState().billing();
     if (latest.readingCount() > 0) rows.add(latest.createRow(meterId));
+    long minTime = earlierPeriods.getMinTime();
     for (int index = latest.periodIndex() - 1; index >= 0; index--) {
       long archiveTime = BillingPeriod.fromIndex(index).archiveTime();
-      if (earlierPeriods.hasExpired(archiveTime)) break;
+      if (archiveTime < minTime || earlierPeriods.hasExpired(archiveTime)) break;
       BillingTotals earlier = earlierPeriods.getValue(archiveTime);
       if (earlier != null) rows.add(earlier.createRow(meterId));
     }
     return rows;
+  }
+
+  /** Lets a read load all of {@link #listBills} together. */
+  void prefetchBills() {
+    long minTime = earlierPeriods.getMinTime();
+    for (int index = getState().billing().periodIndex() - 1;
+        index >= 0 && BillingPeriod.fromIndex(index).archiveTime() >= minTime;
+        index--) earlierPeriods.prefetchValue(BillingPeriod.fromIndex(index).archiveTime());
   }
 
   @Override
@@ -168,7 +180,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     return true;
   }
 
-  /** Returns whether {@link #processSavedKey} is still to come, and would not find {@code bill}. */
+  /**
+   * Returns whether {@link #processSavedKey} is still to come, and would not find {@code bill},
+   * because an earlier release let its period expire.
+   */
   private boolean isLostToScan(BillingTotals bill, KeyedContext<Long, ?> context) {
     return bill.readingCount() > 0
         && context.isSavedKeyPending()

@@ -87,6 +87,8 @@ public final class MeterJob implements Job {
 
   @Override
   public List<ImportInput<?>> listImportInputs(JobArguments arguments) {
-    return MeterImport.listInputs(MeterParameters.parseArguments(arguments));
+    return MeterImport.listInputs(
+        MeterParameters.parseArguments(arguments),
+        arguments.getSetting("windows-cover-retention", "false", JobArguments::parseBoolean));
   }
 }

@@ -18,21 +18,25 @@ final class MeterRead implements StateRead<Long> {
 
   @Override
   public MeterAnswer answerRequest(ReadRequest<Long> request) {
+    meter.prefetchBills();
     List<BillingRow> bills = meter.listBills(request.key()).reversed();
-    long latestStart = meter.getState().windowIndex() * Intervals.WINDOW_MILLIS;
+    MeterState state = meter.getState();
+    long latestStart = state.windowIndex() * Intervals.WINDOW_MILLIS;
+    // An import leaves an empty window after the last one that it kept.
+    boolean isImported = state.window().isEmpty() && !bills.isEmpty();
     TimeRange range = request.range();
     long[] starts =
-        range == null ? new long[] {latestStart} : range.listTimes(Intervals.WINDOW_MILLIS);
+        range != null
+            ? range.listTimes(Intervals.WINDOW_MILLIS)
+            : new long[] {isImported ? latestStart - Intervals.WINDOW_MILLIS : latestStart};
     List<Integer> windowIndexes = new ArrayList<>();
     boolean isTruncated = false;
     for (long start : starts) {
-      if (start < 0 || start > latestStart) continue;
+      if (start < 0 || start >= Intervals.END_TIME) continue;
       int windowIndex = Intervals.computeWindowIndex(start);
-      if (start < latestStart) {
-        isTruncated |= meter.hasWindowExpired(windowIndex);
-        meter.prefetchWindow(windowIndex);
-      }
-      windowIndexes.add(windowIndex);
+      if (start < latestStart || isImported) isTruncated |= meter.hasWindowExpired(windowIndex);
+      if (start < latestStart) meter.prefetchWindow(windowIndex);
+      if (start <= latestStart) windowIndexes.add(windowIndex);
     }
     List<MeterAnswer.WindowUsage> windows = new ArrayList<>();
     for (int windowIndex : windowIndexes) {

@@ -8,6 +8,8 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
+import dev.weir.api.codec.Codecs;
+import dev.weir.api.read.ReadRequest;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
@@ -327,6 +329,21 @@ class MeterFunctionTest {
             new UsageRow(1, START, 0, 7, 0, 1),
             new UsageRow(1, END, 2, 6, 0, 2),
             new UsageRow(1, END + Intervals.WINDOW_MILLIS, 0, 1, 0, 1));
+  }
+
+  @Test
+  void readWithoutRangeFindsTheLastImportedWindow() {
+    int index = Intervals.computeWindowIndex(START);
+    task.declareValueState("latest", MeterState.class)
+        .setValue(new MeterState(new BillingTotals(325, 1, 7, 0, 0), index + 1, Window.EMPTY));
+    task.declareTimeMapState("closed-windows", Codecs.forCompactRecord(Window.class), Duration.ZERO)
+        .putValue(END, new Window(1, 7, 0, (byte) 1));
+
+    MeterRead read =
+        new MeterRead(task, MeterParameters.parseArguments(new JobArguments(Map.of())));
+
+    assertThat(read.answerRequest(new ReadRequest<>(1L, null, END)).windows())
+        .containsExactly(new MeterAnswer.WindowUsage(Instant.ofEpochMilli(START), 0, 7, 0, 1));
   }
 
   @Test

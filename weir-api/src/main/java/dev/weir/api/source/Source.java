@@ -118,6 +118,11 @@ public interface Source<T> {
     return OptionalLong.empty();
   }
 
+  /** Returns whether a partition has no text at all, not even a header. An import refuses it. */
+  default boolean isBlank(PartitionPosition start) throws IOException {
+    return false;
+  }
+
   /** Returns the watermark of an import that reads this source, if the source determines it. */
   default OptionalLong findImportWatermark() {
     return OptionalLong.empty();

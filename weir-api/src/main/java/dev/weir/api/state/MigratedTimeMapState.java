@@ -36,4 +36,9 @@ record MigratedTimeMapState<S, V>(
   public boolean hasExpired(long time) {
     return current.hasExpired(time) && saved.hasExpired(time);
   }
+
+  @Override
+  public long getMinTime() {
+    return Math.min(current.getMinTime(), saved.getMinTime());
+  }
 }

@@ -18,7 +18,8 @@ public interface StateRegistry {
 
   /**
    * Declares a map whose entry for {@code time} expires when {@code time + retention <= job
-   * watermark}. An upgrade that raises {@code retention} is refused, unless the sources have {@link
+   * watermark}, and never with the duration of {@link java.time.temporal.ChronoUnit#FOREVER}. An
+   * upgrade that raises {@code retention} is refused, unless the sources have {@link
    * dev.weir.api.source.EventTime#withRetention}.
    */
   <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention);

@@ -26,4 +26,9 @@ public interface TimeMapState<V> {
   default boolean hasExpired(long time) {
     return false;
   }
+
+  /** Returns a time before which no key has an entry. It reads nothing. */
+  default long getMinTime() {
+    return Long.MIN_VALUE;
+  }
 }

@@ -54,7 +54,8 @@ record ExportInputs(
                   name,
                   StateEntry::key,
                   entry -> requireNonNullElse(entry.time(), Long.MIN_VALUE),
-                  context -> entry -> importEntry(entry, context)),
+                  context -> entry -> importEntry(entry, context),
+                  /* timeMapName= */ null),
               new ImportPlan.Target(
                   createEncodedCodec(shape.keySchema()),
                   registry -> declareStates(shape, registry)),

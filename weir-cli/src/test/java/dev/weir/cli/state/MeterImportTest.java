@@ -41,15 +41,17 @@ class MeterImportTest extends ProcessTest {
     writeFile(
         "totals.csv",
         TOTALS_HEADER,
-        "1,2021-02,1000,100,10,500",
+        "1,2021-02,1000,100,10,60",
         "1,2021-01,2000,200,20,600",
-        "2,2021-02,70,0,0,7");
+        "2,2021-02,70,0,0,1");
     String row =
         "{\"meter_id\":1,\"window_start\":%d,\"revision\":%d,\"import_milliwh\":%d,\"export_milliwh\":0,\"reading_count\":%s}";
     writeFile(
         "windows.jsonl",
         row.formatted(lastWindow, 0, 600, "60"),
         row.formatted(expiredWindow, 0, 600, "60"),
+        row.replace("\"meter_id\":1", "\"meter_id\":2")
+            .formatted(lastWindow - WINDOW, 0, 70, "1,\"reading_mask\":1"),
         row.formatted(januaryWindow, 3, 50, "2,\"reading_mask\":5"));
     writeFile("raised.csv", "feeder_id,minute_start", "9," + lastWindow);
     writeFile(
@@ -65,7 +67,8 @@ class MeterImportTest extends ProcessTest {
         formatReading(2, lastWindow));
 
     weir.runCommand(
-        FILE_IMPORT.replace("windows.csv", "windows.jsonl") + " --raised-feeders raised.csv");
+        FILE_IMPORT.replace("windows.csv", "windows.jsonl")
+            + " --raised-feeders raised.csv --windows-cover-retention");
     weir.runCommand(RUN + " --parallelism 3");
 
     assertThat(readRows(output, "rejected", "offset", "reason"))
@@ -85,7 +88,7 @@ class MeterImportTest extends ProcessTest {
             "1,%d,0,7,1".formatted(WATERMARK),
             "2,%d,1,7,1".formatted(lastWindow));
     assertThat(readRows(output, "billing", TOTALS_HEADER.split(",")))
-        .contains("1,2021-01,2007,200,20,601", "1,2021-02,1014,100,10,502", "2,2021-02,77,0,0,8");
+        .contains("1,2021-01,2007,200,20,601", "1,2021-02,1014,100,10,62", "2,2021-02,77,0,0,2");
     assertThat(readRows(output, "alarms", "feeder_id", "state")).containsExactly("9,cleared");
   }
 
@@ -114,7 +117,7 @@ class MeterImportTest extends ProcessTest {
   void namesFileAndLineOfBadRowAndImportsNothing() throws Exception {
     String goodRow = "1,%d,0,600,0,60,".formatted(WATERMARK - WINDOW);
     writeFile("readings.csv", READINGS_HEADER, formatReading(1, WATERMARK - WINDOW));
-    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1000,100,10,500");
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1000,100,10,60");
     record BadRow(String line, String cause) {}
     for (BadRow bad :
         List.of(
@@ -134,6 +137,91 @@ class MeterImportTest extends ProcessTest {
     assertRefusal("The import old is complete");
     weir.runCommand(RUN);
     assertThat(readRows(output, "rejected", "reason")).containsExactly("duplicate");
+  }
+
+  @Test
+  void refusesTotalsWhoseWindowsAreMissing() throws Exception {
+    String february = "1,%d,0,600,0,60,".formatted(WATERMARK - WINDOW);
+    String january = "1,%d,0,600,0,60,".formatted(WATERMARK - DAY);
+    writeFile("windows.csv", WINDOWS_HEADER, january, february);
+
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-01,600,0,0,60", "1,2021-02,600,0,0,59");
+    assertRefusal("totals.csv, line 3: reading_count is 59, but --windows has 60");
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-01,600,0,0,60", "1,2021-02,1200,0,0,120");
+    assertRefusalOf(
+        FILE_IMPORT + " --windows-cover-retention",
+        "line 3: reading_count is 120, but --windows has 60");
+    writeFile(
+        "totals.csv",
+        TOTALS_HEADER,
+        "1,2021-01,600,0,0,60",
+        "1,2021-02,600,0,0,60",
+        "2,2021-02,1,0,0,1");
+    assertRefusal("line 4: reading_count is 1, but --windows has 0");
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-01,1200,0,0,120", "1,2021-02,600,0,0,60");
+    assertRefusal(
+        "line 2: ", "--windows-cover-retention if all of them start before 2021-01-30T12:00:00Z");
+
+    // The month's expired windows prove that no retained one is missing.
+    writeFile(
+        "windows.csv",
+        WINDOWS_HEADER,
+        january,
+        february,
+        "1,%d,0,600,0,60,".formatted(WATERMARK - 9 * DAY));
+    weir.runCommand(FILE_IMPORT);
+  }
+
+  @Test
+  void billsNoReadingAgainAfterImportWithoutWindows() throws Exception {
+    writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1000,100,10,500");
+    writeFile(
+        "readings.csv",
+        READINGS_HEADER,
+        formatReading(1, WATERMARK - 15_000),
+        formatReading(1, WATERMARK));
+    String command = FILE_IMPORT.replace(" --windows windows.csv", "");
+    assertRefusalOf(command.replace("12:00:00Z", "12:01:00Z"), "--windows has 0");
+
+    weir.runCommand(command);
+    weir.runCommand(RUN);
+
+    assertThat(readRows(output, "rejected", "offset", "reason")).containsExactly("0,expired");
+    assertThat(readRows(output, "billing", "reading_count")).endsWith("501");
+  }
+
+  @Test
+  void publishesImportedBillsOfEveryAge() throws Exception {
+    writeFile(
+        "totals.csv", TOTALS_HEADER, "1,2019-03,1,0,0,1", "1,2020-11,2,0,0,2", "1,2021-02,3,0,0,3");
+    writeFile("readings.csv", READINGS_HEADER, formatReading(2, WATERMARK));
+    weir.runCommand(FILE_IMPORT.replace(" --windows windows.csv", ""));
+    weir.runCommand(RUN);
+    List<String> expectedBills =
+        List.of("1,2019-03,1", "1,2020-11,2", "1,2021-02,3", "2,2021-02,1");
+    assertThat(readRows(output, "billing", "meter_id", "period", "reading_count"))
+        .containsExactlyInAnyOrderElementsOf(expectedBills);
+
+    // The finished job has an infinite watermark.
+    String copyFlags = FLAGS.replace("--output output", "--output copied");
+    weir.runCommand("state export meter --directory state --output audit");
+    weir.runCommand(
+        "state import meter --snapshots copy/snapshots --name copy --export audit" + copyFlags);
+    weir.runCommand("run meter --directory copy --from-import copy" + copyFlags);
+    assertThat(
+            readRows(directory.resolve("copied"), "billing", "meter_id", "period", "reading_count"))
+        .containsExactlyInAnyOrderElementsOf(expectedBills);
+  }
+
+  @Test
+  void refusesEmptyFileButNotHeaderWithoutRows() throws Exception {
+    writeFile("totals.csv", TOTALS_HEADER);
+    for (String content : List.of("", "\ufeff\r\n")) {
+      Files.writeString(directory.resolve("windows.csv"), content);
+      assertRefusal("windows.csv is empty");
+    }
+    writeFile("windows.csv", WINDOWS_HEADER);
+    weir.runCommand(FILE_IMPORT);
   }
 
   @Test
@@ -216,7 +304,11 @@ class MeterImportTest extends ProcessTest {
   }
 
   private void assertRefusal(String... expectedParts) throws Exception {
-    Weir.Outcome outcome = weir.tryCommand(FILE_IMPORT);
+    assertRefusalOf(FILE_IMPORT, expectedParts);
+  }
+
+  private void assertRefusalOf(String command, String... expectedParts) throws Exception {
+    Weir.Outcome outcome = weir.tryCommand(command);
     assertThat(outcome.error().lines().toList().getLast()).contains(expectedParts);
     assertThat(outcome.exitCode()).isEqualTo(3);
   }

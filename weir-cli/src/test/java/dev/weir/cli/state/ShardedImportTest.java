@@ -2,6 +2,7 @@ package dev.weir.cli.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.weir.api.JobArguments;
 import dev.weir.cli.testing.AccountsJob;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,6 +92,40 @@ class ShardedImportTest extends ProcessTest {
     @Override
     public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
       store.putObject(name, bytes, offset, length);
+    }
+
+    @Override
+    public void deleteObjects(Collection<String> names) throws IOException {
+      store.deleteObjects(names);
+    }
+
+    @Override
+    public byte[] getObject(String name) throws IOException {
+      return store.getObject(name);
+    }
+
+    @Override
+    public byte[] getRange(String name, long offset, int length) throws IOException {
+      return store.getRange(name, offset, length);
+    }
+  }
+
+  /** Runs {@code hook} before each upload whose name contains {@code namePart}. */
+  private record HookedStore(ObjectStore store, String namePart, Callable<?> hook)
+      implements ObjectStore {
+    @Override
+    public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+      try {
+        if (name.contains(namePart)) hook.call();
+      } catch (Exception failure) {
+        throw new AssertionError(failure);
+      }
+      store.putObject(name, bytes, offset, length);
+    }
+
+    @Override
+    public List<ObjectInfo> listObjects(String prefix) throws IOException {
+      return store.listObjects(prefix);
     }
 
     @Override
@@ -172,6 +208,45 @@ class ShardedImportTest extends ProcessTest {
         .hasMessageContaining("c.csv, line 2: ");
     assertThatThrownBy(() -> createImport(1, "shard-1", store).buildRanges())
         .hasMessageContaining("--step read of --shard 0 has not succeeded");
+  }
+
+  @Test
+  void refusesBuildWhoseRowsWereCorrectedMeanwhile() throws Exception {
+    buildFirstShard();
+    ObjectStore hooked = new HookedStore(store, "/work/range/", this::correctFirstShard);
+
+    assertThatThrownBy(() -> createImport(1, "shard-1", hooked).buildRanges())
+        .hasMessageContaining("has read other rows during this build");
+    assertThat(listNames()).noneMatch(name -> name.contains("manifest"));
+
+    correctFirstShard();
+    assertThat(createImport(0, "shard-0", store).buildRanges()).isEmpty();
+    assertThat(createImport(1, "shard-1", store).buildRanges()).isPresent();
+  }
+
+  @Test
+  void refusesCorrectionWhileManifestIsStored() throws Exception {
+    buildFirstShard();
+    List<Throwable> failures = new ArrayList<>();
+    ObjectStore hooked =
+        new HookedStore(
+            store, "manifest-", () -> failures.add(catchThrowable(this::correctFirstShard)));
+
+    assertThat(createImport(1, "shard-1", hooked).buildRanges()).isPresent();
+    assertThat(failures).singleElement().asString().contains("cannot get other rows");
+  }
+
+  private void buildFirstShard() throws Exception {
+    createImport(0, "shard-0", store).readRows();
+    createImport(1, "shard-1", store).readRows();
+    assertThat(createImport(0, "shard-0", store).buildRanges()).isEmpty();
+  }
+
+  private Path correctFirstShard() throws Exception {
+    Path file =
+        Files.write(directory.resolve("shard-0/b.csv"), List.of(HEADER, "account-1,1,CASH,5"));
+    createImport(0, "shard-0", store).readRows();
+    return file;
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.text.ByteSource;
+import dev.weir.connectors.text.TextFile;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,6 +72,16 @@ public final class FileSource<T> implements Source<T> {
   public OptionalLong findLineNumber(PartitionPosition start, long offset) throws IOException {
     return OptionalLong.of(
         LineNumbers.findLineNumber(verifyFile(FilePosition.parseDetails(start)), format, offset));
+  }
+
+  @Override
+  public boolean isBlank(PartitionPosition start) throws IOException {
+    ByteSource bytes = verifyFile(FilePosition.parseDetails(start)).openBytes();
+    try {
+      return TextFile.isBlank(describePartition(start), bytes);
+    } finally {
+      bytes.releaseResources();
+    }
   }
 
   @Override

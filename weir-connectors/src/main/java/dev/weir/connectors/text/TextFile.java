@@ -63,6 +63,11 @@ public abstract sealed class TextFile<T> permits CsvFile, JsonLinesFile {
     return new JsonLinesFile<>(format, textPosition);
   }
 
+  /** Returns whether the file has only blank lines. */
+  public static boolean isBlank(String fileName, ByteSource source) throws IOException {
+    return !skipBlankLines(new LineReader(source, findTextStart(fileName, source)), NO_SEPARATOR);
+  }
+
   /** Returns the position of the first byte after the byte order mark and the first header. */
   public long getDataPosition() {
     return dataPosition;

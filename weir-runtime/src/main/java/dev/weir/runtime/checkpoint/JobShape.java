@@ -69,20 +69,44 @@ public record JobShape(
   }
 
   public JobShape withShardCounts(Map<String, Integer> newShardCounts) {
-    return copyShape(newShardCounts, output);
+    return copyShape(operators, newShardCounts, output);
   }
 
   public JobShape withOutput(OutputShape newOutput) {
-    return copyShape(shardCounts, newOutput);
+    return copyShape(operators, shardCounts, newOutput);
   }
 
-  private JobShape copyShape(Map<String, Integer> newShardCounts, @Nullable OutputShape newOutput) {
+  /** Returns this shape with a time map whose entries up to {@code time} have expired. */
+  public JobShape expireTimeMap(String functionName, String stateName, long time) {
+    StateShape state =
+        Objects.requireNonNull(
+            Objects.requireNonNull(operators.get(functionName)).states().get(stateName));
+    Expiry expiry = new Expiry(Objects.requireNonNull(state.expiry()).retentionMillis(), time);
+    return withState(
+        functionName, stateName, new StateShape(state.kind(), state.valueSchema(), expiry));
+  }
+
+  public JobShape withState(String functionName, String stateName, StateShape state) {
+    OperatorShape function = Objects.requireNonNull(operators.get(functionName));
+    Map<String, StateShape> states = new TreeMap<>(function.states());
+    states.put(stateName, state);
+    Map<String, OperatorShape> newOperators = new TreeMap<>(operators);
+    newOperators.put(
+        functionName,
+        new OperatorShape(function.keySchema(), states, function.earlierValueSchemas()));
+    return copyShape(newOperators, shardCounts, output);
+  }
+
+  private JobShape copyShape(
+      Map<String, OperatorShape> newOperators,
+      Map<String, Integer> newShardCounts,
+      @Nullable OutputShape newOutput) {
     return new JobShape(
         jobType,
         parameters,
         parameterTexts,
         graph,
-        operators,
+        newOperators,
         sinkType,
         streamColumns,
         streamKeys,

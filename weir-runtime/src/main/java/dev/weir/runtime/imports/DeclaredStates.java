@@ -13,6 +13,7 @@ import dev.weir.api.state.ValueState;
 import dev.weir.state.KeyedStore;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Lets a keyed function declare its states on a store, and gives them to its importers. */
@@ -20,12 +21,15 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   private final String functionName;
   private final KeyedStore store;
   private final long watermark;
+  private final Set<String> omittedTimeMaps;
   private final Map<String, Object> statesByName = new TreeMap<>();
 
-  DeclaredStates(String functionName, KeyedStore store, long watermark) {
+  DeclaredStates(
+      String functionName, KeyedStore store, long watermark, Set<String> omittedTimeMaps) {
     this.functionName = functionName;
     this.store = store;
     this.watermark = watermark;
+    this.omittedTimeMaps = omittedTimeMaps;
   }
 
   @Override
@@ -52,7 +56,9 @@ final class DeclaredStates implements StateRegistry, ImportContext {
 
   @Override
   public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
-    return addState(name, store.declareTimeMapState(name, codec, retention));
+    return addState(
+        name,
+        store.declareTimeMapState(name, codec, isTimeMapOmitted(name) ? Duration.ZERO : retention));
   }
 
   private <S> S addState(String name, S state) {
@@ -106,5 +112,10 @@ final class DeclaredStates implements StateRegistry, ImportContext {
   @Override
   public long getWatermark() {
     return watermark;
+  }
+
+  @Override
+  public boolean isTimeMapOmitted(String name) {
+    return omittedTimeMaps.contains(name);
   }
 }

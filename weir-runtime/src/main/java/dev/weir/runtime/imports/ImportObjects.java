@@ -50,14 +50,18 @@ final class ImportObjects {
   /** The state of one key range of one function. */
   record RangeState(StateHandle handle, long rowCount) {}
 
+  /** The announcement of a manifest; see {@link StateImport}. Its key is the checkpoint id. */
+  record Completion(int shard) {}
+
   /** One kind of result. */
   record Results<T>(String prefix, DocumentFormat<T> format) {
     private Results(String kind, Class<T> type) {
       this(WORK_PREFIX + kind + "/", new DocumentFormat<>("import-" + kind, 2, type, 32 << 10));
     }
 
-    void storeResult(ObjectStore objects, String key, T result) throws IOException {
-      var _ = objects.uploadObject(createNames(prefix + key), format.encodeDocument(result));
+    /** Returns the object's name. */
+    String storeResult(ObjectStore objects, String key, T result) throws IOException {
+      return objects.uploadObject(createNames(prefix + key), format.encodeDocument(result));
     }
 
     /** Returns the listed names of each key's results. */
@@ -95,6 +99,7 @@ final class ImportObjects {
   static final Results<PartitionRows> PARTITIONS = new Results<>("partition", PartitionRows.class);
   static final Results<ShardRows> SHARDS = new Results<>("shard", ShardRows.class);
   static final Results<RangeState> RANGES = new Results<>("range", RangeState.class);
+  static final Results<Completion> COMPLETIONS = new Results<>("completion", Completion.class);
 
   private ImportObjects() {}
 

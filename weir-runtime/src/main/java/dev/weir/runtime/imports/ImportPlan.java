@@ -11,11 +11,14 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.source.Source;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.runtime.worker.ImportManifests;
 import dev.weir.state.KeyedStore;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +88,21 @@ public record ImportPlan(
         .findFirst()
         .orElseThrow()
         .watermark();
+  }
+
+  /** {@code partitions} are those of the function's inputs in all shards. */
+  Set<String> listOmittedTimeMaps(String functionName, List<PartitionRows> partitions) {
+    Set<String> names = new TreeSet<>();
+    if (partitions.isEmpty()) return names;
+    for (Input<?> input : inputs) {
+      String name = input.definition().timeMapName();
+      if (name != null && input.definition().functionName().equals(functionName)) names.add(name);
+    }
+    for (PartitionRows partition : partitions) {
+      String name = inputs.get(partition.inputIndex()).definition().timeMapName();
+      if (name != null) names.remove(name);
+    }
+    return names;
   }
 
   /** Appends the key of {@code row} to {@code output}, and returns its length. */

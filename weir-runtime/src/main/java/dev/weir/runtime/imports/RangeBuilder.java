@@ -121,7 +121,11 @@ final class RangeBuilder {
   /** Returns the importer of each partition. */
   private List<Importer<?>> createImporters(KeyedStore store) {
     DeclaredStates states =
-        new DeclaredStates(functionName, store, plan.getWatermark(functionName));
+        new DeclaredStates(
+            functionName,
+            store,
+            plan.getWatermark(functionName),
+            plan.listOmittedTimeMaps(functionName, partitions));
     target.declarer().accept(states);
     Map<Integer, Importer<?>> importersByInput = new HashMap<>();
     List<Importer<?>> importers = new ArrayList<>();

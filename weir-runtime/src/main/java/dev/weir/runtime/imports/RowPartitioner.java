@@ -11,6 +11,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.imports.ImportObjects.Spill;
 import dev.weir.state.KeyGroups;
@@ -79,6 +80,11 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
       } while (status != ReadStatus.FINISHED);
       storeSpill();
     }
+    if (rowCount == 0 && source.isBlank(start))
+      throw new RequestException(
+          RequestException.Reason.REFUSED,
+          "%s is empty, as after a failed export. Export it again, or remove it if it has no rows."
+              .formatted(source.describePartition(start)));
     return new PartitionRows(
         digest, inputIndex, start, source.describePartition(start), rowCount, spills);
   }

@@ -1,5 +1,6 @@
 package dev.weir.runtime.imports;
 
+import static dev.weir.runtime.imports.ImportObjects.COMPLETIONS;
 import static dev.weir.runtime.imports.ImportObjects.PARTITIONS;
 import static dev.weir.runtime.imports.ImportObjects.RANGES;
 import static dev.weir.runtime.imports.ImportObjects.SHARDS;
@@ -9,11 +10,13 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.concurrent.ParallelCalls;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.imports.ImportObjects.Completion;
 import dev.weir.runtime.imports.ImportObjects.PartitionRows;
 import dev.weir.runtime.imports.ImportObjects.RangeState;
 import dev.weir.runtime.imports.ImportObjects.ShardRows;
@@ -45,6 +48,10 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: the manifest is stored only when every row of every shard is in a stored range, and
  * a job can start from nothing else.
+ *
+ * <p>Invariant: a manifest has the rows of each shard's last successful read. A build announces the
+ * manifest and then checks that the rows are current, and a read deletes its earlier rows and then
+ * looks for an announcement, so at least one of them sees the other.
  */
 public final class StateImport {
   /** The work of one partition, and the digest of what it reads. */
@@ -80,26 +87,48 @@ public final class StateImport {
   public CheckpointManifest importRows() throws IOException, InterruptedException {
     List<PartitionRead> reads = listReads();
     String checkpointId = computeCheckpointId(reads.stream().map(PartitionRead::digest));
+    checkNoOtherCompletion(checkpointId);
     if (findManifest(checkpointId).isEmpty()) storeRows(reads);
-    return buildRanges().orElseThrow();
+    return buildRanges(checkpointId).orElseThrow();
   }
 
   /** Stores the rows of this shard's sources, instead of any earlier ones. */
   public void readRows() throws IOException, InterruptedException {
+    checkIncomplete();
+    List<PartitionRead> reads = listReads();
+    checkIncomplete();
+    storeRows(reads);
+  }
+
+  /** The manifest is listed last, because its announcement is deleted after it is stored. */
+  private void checkIncomplete() throws IOException {
+    checkNoOtherCompletion(/* checkpointId= */ "");
     if (!listManifestNames().isEmpty()) throw createCompletedFailure();
-    storeRows(listReads());
+  }
+
+  private void checkNoOtherCompletion(String checkpointId) throws IOException {
+    if (COMPLETIONS.listNamesByKey(objects).keySet().stream().allMatch(checkpointId::equals))
+      return;
+    throw createRefusal(
+        "A build is completing the import %s with the rows that were read before, so it cannot get other rows. Choose another --name."
+            .formatted(name));
   }
 
   /** Builds this shard's ranges. Returns the manifest, unless other shards' ranges are missing. */
   public Optional<CheckpointManifest> buildRanges() throws IOException, InterruptedException {
+    return buildRanges(planDigest);
+  }
+
+  private Optional<CheckpointManifest> buildRanges(String idPrefix)
+      throws IOException, InterruptedException {
     try {
-      if (findManifest(planDigest).isEmpty() && !buildMissingRanges()) return Optional.empty();
+      if (findManifest(idPrefix).isEmpty() && !buildMissingRanges()) return Optional.empty();
     } catch (ObjectNotFoundException | RequestException failure) {
       // Another shard may have completed the import, and deleted the intermediate results.
-      if (findManifest(planDigest).isEmpty()) throw failure;
+      if (findManifest(idPrefix).isEmpty()) throw failure;
     }
     List<String> names = listNames(ObjectNames.DATA_PREFIX).toList();
-    Optional<CheckpointManifest> manifest = findManifest(names, planDigest);
+    Optional<CheckpointManifest> manifest = findManifest(names, idPrefix);
     if (manifest.isPresent()) deleteUnusedObjects(names);
     return manifest;
   }
@@ -162,14 +191,14 @@ public final class StateImport {
           () -> {
             if (storedNames != null) return PARTITIONS.readResult(objects, storedNames);
             PartitionRows rows = read.call().call();
-            PARTITIONS.storeResult(objects, read.digest(), rows);
+            var _ = PARTITIONS.storeResult(objects, read.digest(), rows);
             progressListener.accept(
                 "Read %d rows of %s".formatted(rows.rowCount(), rows.description()));
             return rows;
           });
     }
     ShardRows rows = new ShardRows(ParallelCalls.runCalls(resources.threadCount(), calls));
-    SHARDS.storeResult(objects, shard + "-" + planDigest, rows);
+    var _ = SHARDS.storeResult(objects, shard + "-" + planDigest, rows);
   }
 
   /** Returns the partitions of all shards, in the order of their rows. */
@@ -242,7 +271,7 @@ public final class StateImport {
     return () -> {
       RangeState state =
           new RangeBuilder(plan, partitions, function, range, objects, resources).buildRange();
-      RANGES.storeResult(objects, key, state);
+      var _ = RANGES.storeResult(objects, key, state);
       progressListener.accept(
           "Built range %d of %s from %d rows".formatted(range, function, state.rowCount()));
       return state;
@@ -256,6 +285,7 @@ public final class StateImport {
       Map<String, List<String>> namesByKey)
       throws IOException {
     List<OperatorSnapshot> operators = new ArrayList<>();
+    JobShape shape = plan.template().shape();
     long rowCount = 0;
     for (OperatorSnapshot operator : plan.template().operators()) {
       List<StateHandle> handles = new ArrayList<>();
@@ -265,6 +295,9 @@ public final class StateImport {
         rowCount += state.rowCount();
       }
       operators.add(operator.withHandles(handles));
+      for (String state :
+          plan.listOmittedTimeMaps(operator.name(), selectPartitions(partitions, operator.name())))
+        shape = shape.expireTimeMap(operator.name(), state, operator.watermark());
     }
     long expectedRowCount = partitions.stream().mapToLong(PartitionRows::rowCount).sum();
     if (rowCount != expectedRowCount)
@@ -276,14 +309,16 @@ public final class StateImport {
               .formatted(
                   plan.inputs().stream()
                       .map(input -> "--" + input.definition().flagName())
+                      .distinct()
                       .toList()));
     if (findManifest(checkpointId).isPresent()) return;
+    announceManifest(checkpointId);
     CheckpointManifest manifest =
         new CheckpointManifest(
             origin.jobName(),
             origin.checkpoint(),
             checkpointId,
-            plan.template().shape(),
+            shape,
             plan.template().sources(),
             operators,
             List.of());
@@ -293,6 +328,20 @@ public final class StateImport {
     var _ =
         objects.uploadObject(
             new UploadNames(objectName), CheckpointManifest.FORMAT.encodeDocument(manifest));
+  }
+
+  private void announceManifest(String checkpointId) throws IOException {
+    String announcement = COMPLETIONS.storeResult(objects, checkpointId, new Completion(shard));
+    try {
+      if (!checkpointId.equals(
+          computeCheckpointId(loadPartitions().stream().map(PartitionRows::digest))))
+        throw createRefusal(
+            "A shard of the import %s has read other rows during this build. Repeat the build."
+                .formatted(name));
+    } catch (ObjectNotFoundException | RequestException failure) {
+      objects.deleteObjects(List.of(announcement));
+      throw failure;
+    }
   }
 
   private String computeCheckpointId(Stream<String> partitionDigests) {

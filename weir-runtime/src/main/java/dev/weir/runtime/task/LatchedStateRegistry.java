@@ -116,6 +116,11 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     public boolean hasExpired(long time) {
       return state.hasExpired(time);
     }
+
+    @Override
+    public long getMinTime() {
+      return state.getMinTime();
+    }
   }
 
   private record LatchedMap<K, V>(MapState<K, V> state, FailureLatch latch, IterationGuard guard)

@@ -1,5 +1,6 @@
 package dev.weir.state.read;
 
+import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
@@ -84,6 +85,12 @@ public final class EntryLookups {
 
   long getExpiredTime(int stateId) {
     return view == null ? Long.MIN_VALUE : getContent(view).getExpiredTime(stateId);
+  }
+
+  long getMinTime(int treeId) {
+    return view == null
+        ? Long.MAX_VALUE
+        : RunSet.computeMinTime(getContent(view).runs().getRuns(treeId));
   }
 
   /** Returns the value of each key, or null for a key without one. Remote reads overlap. */

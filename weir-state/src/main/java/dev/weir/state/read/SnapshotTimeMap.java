@@ -81,4 +81,12 @@ final class SnapshotTimeMap<V> implements TimeMapState<V> {
   public boolean hasExpired(long time) {
     return StateDescriptor.isExpired(time, reader.getLookups().getExpiredTime(treeId));
   }
+
+  /** A migration may have written entries that the snapshot lacks. */
+  @Override
+  public long getMinTime() {
+    long minTime = reader.getLookups().getMinTime(treeId);
+    for (long time : valuesByTime.keySet()) minTime = Math.min(minTime, time);
+    return minTime;
+  }
 }

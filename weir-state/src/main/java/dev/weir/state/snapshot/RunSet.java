@@ -38,6 +38,13 @@ public final class RunSet {
     return runsByTree.getOrDefault(treeId, List.of());
   }
 
+  /** Returns the earliest time in a time map's {@code runs}, or {@link Long#MAX_VALUE}. */
+  public static long computeMinTime(List<Run> runs) {
+    long minTime = Long.MAX_VALUE;
+    for (Run run : runs) minTime = Math.min(minTime, run.getMinTime());
+    return minTime;
+  }
+
   public Iterable<Integer> getTreeIds() {
     return runsByTree.keySet();
   }

@@ -63,8 +63,12 @@ public record StateDescriptor(
     return TimeUnit.MILLISECONDS.convert(retention);
   }
 
-  /** Returns {@code watermark - retentionMillis}, or {@link #NOT_EXPIRED} if that overflows. */
+  /**
+   * Returns {@code watermark - retentionMillis}, or {@link #NOT_EXPIRED} if that overflows or the
+   * retention is {@link Long#MAX_VALUE}.
+   */
   public static long computeExpiredTime(long watermark, long retentionMillis) {
+    if (retentionMillis == Long.MAX_VALUE) return NOT_EXPIRED;
     return watermark < Long.MIN_VALUE + retentionMillis ? NOT_EXPIRED : watermark - retentionMillis;
   }
 

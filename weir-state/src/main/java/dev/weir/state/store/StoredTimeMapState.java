@@ -10,6 +10,7 @@ import dev.weir.state.memory.NativeInput;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.memory.Rows;
 import dev.weir.state.snapshot.FrozenTree;
+import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.RunLookup;
@@ -41,6 +42,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   private @Nullable RowTable frozenTable;
   private int frozenSequence;
   private long expiredTime;
+  private long minWrittenTime = Long.MAX_VALUE;
   private int bulkWriteCount;
 
   StoredTimeMapState(
@@ -81,6 +83,7 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
     selection.checkWritable();
     codec.writeValue(value, writes.startValue());
     writes.addWrite(activeTable, time, selection.getKey());
+    if (time < minWrittenTime) minWrittenTime = time;
     int remainingCount = timers.getRemainingBulkCount();
     if (remainingCount == 0) bulkWriteCount = 0;
     else if (++bulkWriteCount == MIN_BULK_WRITE_COUNT) reserveRows(remainingCount);
@@ -117,6 +120,11 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   @Override
   public boolean hasExpired(long time) {
     return StateDescriptor.isExpired(time, expiredTime);
+  }
+
+  @Override
+  public long getMinTime() {
+    return Math.min(minWrittenTime, RunSet.computeMinTime(coldReader.getRuns(treeId)));
   }
 
   private void writeEntry(int row, EntryKey key, byte[] value, int offset, int length) {
