@@ -2,8 +2,10 @@ package dev.weir.cli.client;
 
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.http.ApiClient;
+import dev.weir.runtime.backup.BackupTarget;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
+import dev.weir.runtime.control.SavepointSchedule;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import picocli.CommandLine.Option;
 /** {@code weir backup}. */
 @Command(description = "Copy a job's state, jar and flags to another store, for weir restore.")
 public final class BackupCommand extends ControlCommands.JobCommand {
+  private static final int DEFAULT_KEPT_COUNT = 3;
+
   @Option(
       names = "--to",
       required = true,
@@ -35,12 +39,13 @@ public final class BackupCommand extends ControlCommands.JobCommand {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Afterwards delete all but this many backups of that name. Default: 3.")
-  private int keptCount = 3;
+      description =
+          "Afterwards delete all but this many backups of that name. Default: the count of a schedule with that target, or 3.")
+  private @Nullable Integer keptCount;
 
   @Override
   Result runCommand(ApiClient client) {
-    BackupResult backup = client.createBackup(jobName, createRequest());
+    BackupResult backup = client.createBackup(jobName, createRequest(client));
     backup.warnings().forEach(System.err::println);
     return new Result(
         backup,
@@ -52,9 +57,24 @@ public final class BackupCommand extends ControlCommands.JobCommand {
                 Formats.formatBytes(backup.stateByteCount())));
   }
 
-  private BackupRequest createRequest() {
-    return new BackupRequest(
-        resolveLocation(location), Objects.requireNonNullElse(name, jobName), savepoint, keptCount);
+  private BackupRequest createRequest(ApiClient client) {
+    BackupTarget target =
+        new BackupTarget(resolveLocation(location), Objects.requireNonNullElse(name, jobName));
+    BackupRequest request =
+        new BackupRequest(
+            target.location(),
+            target.name(),
+            savepoint,
+            Objects.requireNonNullElse(keptCount, DEFAULT_KEPT_COUNT));
+    if (keptCount != null) return request;
+    SavepointSchedule schedule = client.getSchedule(jobName).schedule();
+    BackupRequest scheduled = schedule == null ? null : schedule.backup();
+    return scheduled != null
+            && new BackupTarget(scheduled.location(), scheduled.name())
+                .computeId()
+                .equals(target.computeId())
+        ? new BackupRequest(target.location(), target.name(), savepoint, scheduled.keptCount())
+        : request;
   }
 
   static String resolveLocation(String location) {

@@ -179,7 +179,10 @@ public final class StatusCommands {
   /** {@code weir checkpoints}. */
   @Command(description = "Show the phases of a job's recent checkpoints, and its savepoints.")
   public static final class Checkpoints extends ClientCommand {
-    private record History(List<CheckpointStatus> checkpoints, List<Long> savepoints) {}
+    private record History(
+        List<CheckpointStatus> checkpoints,
+        List<Long> savepoints,
+        List<Long> unconfirmedSavepoints) {}
 
     @Parameters(paramLabel = "JOB", description = "The job's name.")
     private String jobName = "";
@@ -219,8 +222,13 @@ public final class StatusCommands {
             checkpoint.slowestChannel());
       }
       return new Result(
-          new History(job.checkpoints(), job.savepoints()),
-          table + "\nSavepoints: " + (job.savepoints().isEmpty() ? "none" : job.savepoints()));
+          new History(job.checkpoints(), job.savepoints(), job.unconfirmedSavepoints()),
+          table
+              + "\nSavepoints: "
+              + (job.savepoints().isEmpty() ? "none" : job.savepoints())
+              + (job.unconfirmedSavepoints().isEmpty()
+                  ? ""
+                  : "\nUnconfirmed savepoints: " + job.unconfirmedSavepoints()));
     }
   }
 

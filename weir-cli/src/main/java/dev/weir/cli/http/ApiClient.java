@@ -113,6 +113,15 @@ public final class ApiClient implements AutoCloseable {
     return parseSavepoint(postRequest(getJobPath(jobName) + "/savepoints"));
   }
 
+  /** Takes a savepoint that {@link #releaseSavepoints} deletes, unless others need it too. */
+  public long createSavepoint(String jobName, String ownerId) {
+    return parseSavepoint(postRequest(getJobPath(jobName) + "/savepoints?owner=" + ownerId));
+  }
+
+  public void releaseSavepoints(String jobName, String ownerId) {
+    leader.sendRequest("DELETE", getJobPath(jobName) + "/savepoints?owner=" + ownerId, NO_BODY);
+  }
+
   public void deleteSavepoint(String jobName, long savepoint) {
     boolean existed = getJob(jobName).savepoints().contains(savepoint);
     try {

@@ -146,6 +146,9 @@ public final class ApiRoutes {
         routes, job + "/reads/{read}", c -> ReadRedirects.redirectRead(c, getControl()), READER);
     routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
     routes.post(job + "/savepoints", respondWith(this::createSavepoint));
+    routes.delete(
+        job + "/savepoints",
+        respondWith(c -> getControl().releaseSavepoints(getJobName(c), readOwner(c))));
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
     addReadRoute(
         routes, job + "/schedule", respondWith(c -> getControl().getSchedule(getJobName(c))));
@@ -432,9 +435,18 @@ public final class ApiRoutes {
 
   private CompletableFuture<Savepoint> createSavepoint(Context context) {
     String name = getJobName(context);
+    if (context.queryParam("owner") != null)
+      return getControl().createSavepoint(name, readOwner(context)).thenApply(Savepoint::new);
     return getControl()
         .createSavepoint(name)
         .thenApply(savepoint -> confirmSavepoint(name, savepoint));
+  }
+
+  private static String readOwner(Context context) {
+    String owner = context.queryParam("owner");
+    if (owner == null || !owner.matches("[A-Za-z0-9-]{1,36}"))
+      throw new ConfigurationException("Invalid owner: expected 1 to 36 letters, digits or '-'");
+    return owner;
   }
 
   private Savepoint confirmSavepoint(String jobName, long savepoint) {

@@ -98,8 +98,8 @@ final class ExportCommand extends CheckpointCommand {
     JobStatus job = client.getJob(jobName);
     if (savepoint == null && job.state().isActive()) {
       if (directory.hasManifest()) throw directory.createRefusal("holds an earlier export");
-      savepoint = client.createSavepoint(jobName);
-      if (!job.savepoints().contains(savepoint)) directory.recordOwnSavepoint(savepoint);
+      savepoint = client.createSavepoint(jobName, directory.getOrCreateOwnerId());
+      directory.recordOwnSavepoint(savepoint);
     }
     if (isLatest && savepoint != null) waitUntilPublished(client, jobName);
     // A killed command may have completed the export, and deleted its savepoint.
@@ -109,10 +109,8 @@ final class ExportCommand extends CheckpointCommand {
                 && directory.readCompleteManifest().jobId().equals(job.id())
             ? describeOutcome(new Outcome(ownSavepoint.getAsLong(), /* isComplete= */ true))
             : reader.readLocation(client.locateLatestCheckpoint(jobName).location());
-    OptionalLong takenSavepoint = directory.findOwnSavepoint();
-    if (takenSavepoint.isPresent() && directory.isComplete()) {
-      if (client.getJob(jobName).savepoints().contains(takenSavepoint.getAsLong()))
-        client.deleteSavepoint(jobName, takenSavepoint.getAsLong());
+    if (directory.findOwnSavepoint().isPresent() && directory.isComplete()) {
+      client.releaseSavepoints(jobName, directory.getOrCreateOwnerId());
       directory.forgetOwnSavepoint();
     }
     return result;

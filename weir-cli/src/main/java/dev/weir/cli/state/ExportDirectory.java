@@ -63,6 +63,10 @@ record ExportDirectory(Path path) {
     return path.resolve("_savepoint");
   }
 
+  private Path getOwnerFile() {
+    return path.resolve("_owner");
+  }
+
   List<Part> listParts(CheckpointManifest manifest) {
     List<Part> parts = new ArrayList<>();
     for (OperatorSnapshot operator : manifest.operators()) {
@@ -82,6 +86,7 @@ record ExportDirectory(Path path) {
           entries.anyMatch(
               entry ->
                   !entry.equals(getSavepointFile())
+                      && !entry.equals(getOwnerFile())
                       && !String.valueOf(entry.getFileName()).startsWith(TEMPORARY_PREFIX));
       if (hasEntries && !hasManifest()) throw createRefusal("is not empty");
     }
@@ -136,7 +141,7 @@ record ExportDirectory(Path path) {
         getManifestFile().toString(), Files.readAllBytes(getManifestFile()));
   }
 
-  /** Returns the savepoint that was taken for this export, and is deleted after it. */
+  /** Returns the savepoint that was taken for this export, and is released after it. */
   OptionalLong findOwnSavepoint() throws IOException {
     return Files.exists(getSavepointFile())
         ? OptionalLong.of(Long.parseLong(Files.readString(getSavepointFile())))
@@ -147,7 +152,16 @@ record ExportDirectory(Path path) {
     writeFile(getSavepointFile(), output -> output.write(Long.toString(savepoint).getBytes(UTF_8)));
   }
 
+  /** Returns the id under which this export owns its savepoint. The first call stores it. */
+  String getOrCreateOwnerId() throws IOException {
+    if (!Files.exists(getOwnerFile()))
+      writeFile(
+          getOwnerFile(), output -> output.write(UUID.randomUUID().toString().getBytes(UTF_8)));
+    return UUID.fromString(Files.readString(getOwnerFile())).toString();
+  }
+
   void forgetOwnSavepoint() throws IOException {
+    Files.delete(getOwnerFile());
     Files.delete(getSavepointFile());
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.cluster.ClusterDirectory;
+import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.testing.AccountsJob;
 import dev.weir.cli.testing.CountingJobFiles;
 import dev.weir.cli.testing.OutputRows;
@@ -14,9 +16,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -37,15 +41,17 @@ class StateExportTest extends ProcessTest {
     Weir.waitUntil(
         () -> getJob(0).path("consumed_offset_count").asLong(), count -> count == 60_000);
 
-    // One of two shards and _savepoint are what an export leaves that is killed in its middle.
-    long savepoint =
-        weir.readJson("savepoint meter --cluster cluster").required("savepoint").asLong();
+    // One of two shards, _owner and _savepoint are what an export leaves that is killed in its
+    // middle.
+    String ownerId = UUID.randomUUID().toString();
+    long savepoint = createOwnedSavepoint(ownerId);
     String export = "state export meter --cluster cluster --output first";
     weir.runCommand(export + " --shard 0 --shards 2 --savepoint " + savepoint);
     weir.tryCommand(
             "state import meter --snapshots store --name a --export first --output o" + input)
         .assertFailure(3, "no complete export");
     Files.writeString(directory.resolve("first/_savepoint"), Long.toString(savepoint));
+    Files.writeString(directory.resolve("first/_owner"), ownerId);
     assertThat(weir.runCommand(export)).contains("Exported checkpoint " + savepoint);
     weir.tryCommand(export).assertFailure(3, "holds an earlier export");
     assertThat(getJob(0).path("savepoints")).isEmpty();
@@ -129,6 +135,13 @@ class StateExportTest extends ProcessTest {
     refusal.assertFailure(3, "only its output knows");
     String advice = refusal.error().replaceFirst("(?s).*( --savepoint \\d+).*", "$1");
     assertThat(weir.runCommand(export + advice)).contains("Exported checkpoint");
+  }
+
+  private long createOwnedSavepoint(String ownerId) throws IOException {
+    try (ApiClient client =
+        new ClusterDirectory(directory.resolve("cluster")).connectClient(Duration.ofMinutes(1))) {
+      return client.createSavepoint("meter", ownerId);
+    }
   }
 
   private JsonNode getJob(int index) throws Exception {

@@ -1,8 +1,17 @@
 package dev.weir.runtime.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.BackupRequest;
+import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointSchedule;
+import dev.weir.runtime.storage.AbsentDirectoryException;
 import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -11,6 +20,20 @@ import java.util.NavigableSet;
 public record BackupTarget(String location, String name) {
   /** Precedes each S3 variable that applies only to the stores of backups. */
   private static final String VARIABLE_PREFIX = "WEIR_BACKUP_";
+
+  private static final int ID_LENGTH = 16;
+
+  /** Returns a short text that identifies this target. */
+  public String computeId() {
+    return ContentObjects.computeDigest((name + "@" + normalizeLocation()).getBytes(UTF_8))
+        .substring(0, ID_LENGTH);
+  }
+
+  private String normalizeLocation() {
+    return location.contains("://")
+        ? location.replaceFirst("/+$", "")
+        : Path.of(location).normalize().toString();
+  }
 
   /** Creates a missing directory. */
   ObjectStore createStore() throws IOException {
@@ -23,6 +46,30 @@ public record BackupTarget(String location, String name) {
         ? createStore()
         : ObjectStores.openExistingStore(
             location, BackupSet.getPrefix(name).replaceFirst("/$", ""));
+  }
+
+  /**
+   * Opens the store for a backup of {@code job}. A directory that has had one is never created
+   * again, because its file system may be unmounted.
+   */
+  ObjectStore openStoreForBackup(JobRecord job) throws IOException {
+    if (!hasHadBackup(job)) return createStore();
+    try {
+      return openStore();
+    } catch (AbsentDirectoryException _) {
+      throw RequestException.createRefusal(
+          "The directory %s had backups of this job, and is absent. Mount its file system. If you have deleted it, create it again."
+              .formatted(Path.of(location, BackupSet.getPrefix(name))));
+    }
+  }
+
+  /** A record of version 5 knows only the target of its schedule. */
+  private boolean hasHadBackup(JobRecord job) {
+    SavepointSchedule schedule = job.scheduled().schedule();
+    BackupRequest scheduled =
+        schedule == null || job.scheduled().backupCheckpoint() == 0 ? null : schedule.backup();
+    return job.savepointLog().backupTargetIds().contains(computeId())
+        || (scheduled != null && equals(new BackupTarget(scheduled.location(), scheduled.name())));
   }
 
   /** Returns the checkpoints of the complete backups. */

@@ -27,6 +27,7 @@ import dev.weir.state.table.Table;
 import dev.weir.state.table.TableLocation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,14 +35,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's part of one backup: it finds the tables that the workers must copy, and then stores
  * the roots and the manifests. Its methods block, and run one after the other.
  *
- * <p>Invariant: the {@link BackupManifest} is stored only after a listing has shown all objects of
- * the backup. Whatever an interrupted backup has copied serves the next one.
+ * <p>Invariant: the {@link BackupManifest} is stored only after this backup has read each of its
+ * tables from the target, and a listing has shown all of its objects. Whatever an interrupted
+ * backup has copied serves the next one.
  */
 public final class BackupWriter implements AutoCloseable {
   private static final long BYTES_PER_COPY = 128 << 20;
@@ -78,7 +81,7 @@ public final class BackupWriter implements AutoCloseable {
     this.scheduler = scheduler;
     configuration = Objects.requireNonNull(job.configuration());
     manifest = CheckpointManifest.FORMAT.readDocument(sourceObjects, checkpoint.manifestObject());
-    targetStore = new RetryingObjectStore(target.createStore(), scheduler);
+    targetStore = new RetryingObjectStore(target.openStoreForBackup(job), scheduler);
     backups = new BackupSet(targetStore, target.name());
   }
 
@@ -88,6 +91,7 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Copies the job's definition, and returns the work for the workers. */
   public List<TableCopy> planCopies() throws IOException {
+    new BackupOwner(target, backups, job.id()).claimBackups(scheduler.createUniqueId());
     Map.Entry<Long, ObjectInfo> latestObject = backups.listBackups().lastEntry();
     if (latestObject != null) readLatestBackup(latestObject.getKey());
     String definition = configuration.definitionObject();
@@ -97,29 +101,21 @@ public final class BackupWriter implements AutoCloseable {
         ContentObjects.readContent(sourceObjects, definition),
         scheduler::createUniqueId,
         _ -> true);
+    Comparator<ObjectInfo> preference =
+        Comparator.comparing((ObjectInfo copy) -> latestNames.contains(copy.name()))
+            .thenComparingLong(ObjectInfo::modifiedMillis);
     Map<String, ObjectInfo> existingCopies = new HashMap<>();
     for (ObjectInfo object : new ObjectAudit(backups.getObjects(), latestNames).listObjects()) {
       CopyNames.parseTableId(object.name())
-          .ifPresent(
-              id ->
-                  existingCopies.merge(
-                      id,
-                      object,
-                      (first, second) ->
-                          first.modifiedMillis() > second.modifiedMillis() ? first : second));
+          .ifPresent(id -> existingCopies.merge(id, object, BinaryOperator.maxBy(preference)));
     }
-    return planCopies(
-        existingCopies, latestObject == null ? 0 : latestObject.getValue().modifiedMillis());
+    return planCopies(existingCopies);
   }
 
   /** A damaged backup must not prevent the next one. */
   private void readLatestBackup(long latestCheckpoint) throws IOException {
     try {
       BackupManifest previous = backups.readManifest(latestCheckpoint);
-      if (!previous.jobId().equals(job.id()))
-        throw createRefusal(
-            "The backups named %s in %s are those of another job, with the id %s. Choose another name."
-                .formatted(target.name(), target.location(), previous.jobId()));
       latestNames =
           GarbageFinder.readReferences(
               backups.getObjects(),
@@ -127,7 +123,7 @@ public final class BackupWriter implements AutoCloseable {
               scheduler.getReadAheadExecutor());
       latest = previous;
     } catch (ObjectNotFoundException | CorruptObjectException _) {
-      // The workers read each existing copy before this backup uses it.
+      // This backup needs nothing of it.
     }
     if (latestCheckpoint > checkpoint.checkpoint())
       throw createRefusal(
@@ -135,12 +131,7 @@ public final class BackupWriter implements AutoCloseable {
               .formatted(target.name(), latestCheckpoint, checkpoint.checkpoint()));
   }
 
-  /**
-   * A copy needs no read if the latest backup has it, and it is older than {@code latestMillis},
-   * and its weekly reread is not due.
-   */
-  private List<TableCopy> planCopies(Map<String, ObjectInfo> existingCopies, long latestMillis)
-      throws IOException {
+  private List<TableCopy> planCopies(Map<String, ObjectInfo> existingCopies) throws IOException {
     List<TableCopy> copies = new ArrayList<>();
     Set<String> seenIds = new HashSet<>();
     List<StateHandle> handles = listStoredHandles();
@@ -153,17 +144,6 @@ public final class BackupWriter implements AutoCloseable {
         String id = CopyNames.computeTableId(job.id(), table.getLocation());
         if (!seenIds.add(id)) continue;
         ObjectInfo existing = existingCopies.get(id);
-        if (existing != null
-            && existing.byteCount() == table.getByteCount()
-            && existing.modifiedMillis() < latestMillis
-            && latestNames.contains(existing.name())
-            && !RereadSchedule.isDue(
-                id,
-                Objects.requireNonNull(latest).checkpoint().triggerEpochMillis(),
-                checkpoint.triggerEpochMillis())) {
-          copyNames.put(id, existing.name());
-          continue;
-        }
         batch.put(id, existing == null ? "" : existing.name());
         batchBytes += table.getByteCount();
         if (batchBytes >= BYTES_PER_COPY || batch.size() == MAX_TABLES_PER_COPY) {
@@ -201,9 +181,12 @@ public final class BackupWriter implements AutoCloseable {
     CheckpointManifest copy = manifest.withState(manifest.sources(), operators);
     String manifestObject =
         storeObject("manifest-" + uniqueId, CheckpointManifest.FORMAT.encodeDocument(copy));
+    CheckpointManifest stored =
+        CheckpointManifest.FORMAT.readDocument(backups.getObjects(), manifestObject);
     Map<String, IOException> losses =
         new ObjectAudit(backups.getObjects())
-            .findLosses(copy.streamHandles().toList(), List.of(), scheduler.getReadAheadExecutor());
+            .findLosses(
+                stored.streamHandles().toList(), List.of(), scheduler.getReadAheadExecutor());
     for (IOException loss : losses.values()) throw loss;
     backups.storeManifest(
         new BackupManifest(
@@ -250,6 +233,19 @@ public final class BackupWriter implements AutoCloseable {
 
   private List<StateHandle> listStoredHandles() {
     return manifest.streamHandles().filter(handle -> handle.rootObject() != null).toList();
+  }
+
+  /**
+   * After {@link #completeBackup}, returns whether it has replaced a copy of the previous backup.
+   */
+  public boolean hasReplacedCopy() {
+    return latestNames.stream()
+        .anyMatch(
+            name ->
+                CopyNames.parseTableId(name)
+                    .map(copyNames::get)
+                    .filter(copy -> !copy.equals(name))
+                    .isPresent());
   }
 
   /** Deletes all but the latest {@code keptCount} backups. */

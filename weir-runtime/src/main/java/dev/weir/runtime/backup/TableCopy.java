@@ -19,7 +19,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A worker's copy of some tables of one snapshot to a backup. It checks every checksum on the way.
+ * A worker's copy of some tables of one snapshot to a backup. It checks every checksum of each
+ * copy, new or not.
  *
  * @param checkpoint that of the backup
  * @param existingNames for the id of each table, an earlier copy that is kept if it is intact, or
@@ -92,8 +93,10 @@ public record TableCopy(
           Map.of(), 0, Map.of(table.getObjectName(), String.valueOf(loss.getMessage())));
     }
     UploadNames names = new UploadNames(CopyNames.createTableName(checkpoint, tableId, uniqueId));
-    return new Result(
-        Map.of(tableId, copies.uploadObject(names, content)), content.length, Map.of());
+    String name = copies.uploadObject(names, content);
+    if (!isIntact(copies, name, table))
+      throw new IOException("The target has not stored %s intact".formatted(name));
+    return new Result(Map.of(tableId, name), content.length, Map.of());
   }
 
   private static boolean isIntact(ObjectStore copies, String name, Table table) throws IOException {

@@ -47,7 +47,8 @@ public record JobRecord(
     RequestLog requests,
     long submissionNumber,
     boolean isDeleted,
-    ScheduledSavepoints scheduled) {
+    ScheduledSavepoints scheduled,
+    SavepointLog savepointLog) {
   /** A record with a pending spec has two configurations, which may fit only when compressed. */
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
@@ -99,6 +100,7 @@ public record JobRecord(
 
   public JobRecord {
     scheduled = Objects.requireNonNullElse(scheduled, ScheduledSavepoints.NONE);
+    savepointLog = Objects.requireNonNullElse(savepointLog, SavepointLog.EMPTY);
   }
 
   public static JobRecord createEmpty(String name, String id, long term) {
@@ -117,7 +119,8 @@ public record JobRecord(
         RequestLog.EMPTY,
         0,
         false,
-        ScheduledSavepoints.NONE);
+        ScheduledSavepoints.NONE,
+        SavepointLog.EMPTY);
   }
 
   public static String getKey(String jobName) {
@@ -287,6 +290,10 @@ public record JobRecord(
     return copyRecord(copy -> copy.scheduled = newScheduled);
   }
 
+  public JobRecord withSavepointLog(SavepointLog newLog) {
+    return copyRecord(copy -> copy.savepointLog = newLog);
+  }
+
   public JobRecord withGoal(Goal newGoal) {
     return copyRecord(copy -> copy.goal = newGoal);
   }
@@ -317,6 +324,7 @@ public record JobRecord(
     long submissionNumber = submissionNumber();
     boolean isDeleted = isDeleted();
     ScheduledSavepoints scheduled = scheduled();
+    SavepointLog savepointLog = savepointLog();
 
     JobRecord buildRecord() {
       return new JobRecord(
@@ -334,7 +342,8 @@ public record JobRecord(
           requests,
           submissionNumber,
           isDeleted,
-          scheduled);
+          scheduled,
+          savepointLog);
     }
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A job's schedule, and what it has done.
  *
  * @param schedule null if the job has none
- * @param savepoints those that only the schedule has asked for, and so may delete; oldest first
+ * @param savepoints those that the schedule has asked for, and no operator; oldest first
  * @param backupCheckpoint that of the schedule's latest complete backup, or 0
  */
 public record ScheduledSavepoints(

@@ -32,11 +32,13 @@ public record TableCheck(
    * What a check has found.
    *
    * @param partCount the parts of the selected tables, or 0 if the root is lost
+   * @param readByteCount the bytes of this part's tables
    * @param skippedSizes the size that each object needs to hold the tables that are not selected
    * @param losses the cause for each missing or damaged object
    */
   public record Result(
       int partCount,
+      long readByteCount,
       Map<String, Long> skippedSizes,
       List<String> reservedNames,
       Map<String, String> losses) {}
@@ -52,7 +54,7 @@ public record TableCheck(
       root = readTwice(() -> SnapshotRoot.loadRoot(objects, handle));
     } catch (ObjectNotFoundException | CorruptObjectException loss) {
       String name = Objects.requireNonNull(handle.rootObject());
-      return new Result(0, Map.of(), List.of(), Map.of(name, String.valueOf(loss.getMessage())));
+      return new Result(0, 0, Map.of(), List.of(), Map.of(name, String.valueOf(loss.getMessage())));
     }
     Map<String, Long> skippedSizes = new TreeMap<>();
     List<Table> tables = new ArrayList<>();
@@ -69,7 +71,12 @@ public record TableCheck(
     }
     Map<String, String> losses =
         findLosses(TableReader.createUncachedReader(objects), tables, readAheadExecutor);
-    return new Result(partCount, skippedSizes, root.reservedNames(), losses);
+    return new Result(
+        partCount,
+        tables.stream().mapToLong(Table::getByteCount).sum(),
+        skippedSizes,
+        root.reservedNames(),
+        losses);
   }
 
   private static Map<String, String> findLosses(

@@ -3,12 +3,10 @@ package dev.weir.runtime.collection;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.StartPoint;
-import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
-import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Stores a job's latest {@link VerificationMark}. Its loss costs only a read of all tables. The
@@ -58,9 +55,8 @@ public record VerificationMarks(ObjectStore objects, Scheduler scheduler) {
   }
 
   /**
-   * Marks the first restore point of a job, if its state is known to be intact. The shared tables
-   * of a savepoint were verified with it. Those of an import or a backup were checked by the store
-   * at their upload, so their copies count unless an object is newer than its manifest.
+   * Marks the first restore point of a job. Shared tables were verified with their savepoint, and
+   * the leader has a copy read before it accepts the job.
    *
    * @param originObjects the listing of the origin's objects that preceded the copies
    */
@@ -78,14 +74,6 @@ public record VerificationMarks(ObjectStore objects, Scheduler scheduler) {
             .map(ObjectInfo::modifiedMillis)
             .findFirst();
     if (originMillis.filter(millis -> millis != ObjectInfo.UNKNOWN_TIME).isEmpty()) return;
-    boolean isUnmodifiedImport =
-        Stream.of(SavepointOrigin.IMPORT_ID_PREFIX, SavepointOrigin.BACKUP_ID_PREFIX)
-                .anyMatch(origin.jobId()::startsWith)
-            && originObjects.stream()
-                .filter(object -> object.modifiedMillis() > originMillis.get())
-                .map(object -> ObjectNames.extractDataName(object.name()))
-                .allMatch(ObjectNames::isManifestName);
-    if (!origin.isShared() && !isUnmodifiedImport) return;
     storeMark(
         new VerificationMark(
             manifestObject,

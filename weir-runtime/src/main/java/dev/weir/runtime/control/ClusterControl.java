@@ -45,7 +45,17 @@ public interface ClusterControl {
   CompletableFuture<JobSubmission> getSubmission(String jobName);
 
   /** Takes a checkpoint, keeps it until it is deleted, and returns its number. */
-  CompletableFuture<Long> createSavepoint(String jobName);
+  default CompletableFuture<Long> createSavepoint(String jobName) {
+    return createSavepoint(jobName, null);
+  }
+
+  /**
+   * With an {@code ownerId}, the caller needs the savepoint only until {@link #releaseSavepoints}.
+   */
+  CompletableFuture<Long> createSavepoint(String jobName, @Nullable String ownerId);
+
+  /** Deletes the savepoints of {@code ownerId}, except those that another request was given too. */
+  CompletableFuture<Void> releaseSavepoints(String jobName, String ownerId);
 
   CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint);
 

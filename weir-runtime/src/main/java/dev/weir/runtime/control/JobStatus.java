@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param savedRowCounts the rows of each output stream in the checkpoints that this leader has
  *     saved
  * @param stops the stops and cancellations
+ * @param unconfirmedSavepoints those of {@code savepoints} whose tables were not all read intact
+ *     yet
  * @param capacity null until the tasks have run for some seconds
  * @param garbageCollectionFailure why the latest garbage collection failed, or empty
  */
@@ -39,6 +41,7 @@ public record JobStatus(
     long consumedOffsetCount,
     Map<String, Long> savedRowCounts,
     List<Long> savepoints,
+    List<Long> unconfirmedSavepoints,
     List<SinkStatus> sinks,
     List<StageStatus> stages,
     List<WatermarkStatus> watermarks,
@@ -50,6 +53,7 @@ public record JobStatus(
     @Nullable CapacityStatus capacity,
     String garbageCollectionFailure) {
   public JobStatus {
+    unconfirmedSavepoints = Objects.requireNonNullElse(unconfirmedSavepoints, List.of());
     sinks = Objects.requireNonNullElse(sinks, List.of());
   }
 
@@ -72,6 +76,7 @@ public record JobStatus(
         Long.MIN_VALUE,
         0,
         Map.of(),
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

@@ -12,6 +12,7 @@ import dev.weir.runtime.coordinator.job.JobCommands;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobErasures;
 import dev.weir.runtime.coordinator.job.JobSavepoints;
+import dev.weir.runtime.coordinator.job.SavepointOwner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,7 +49,9 @@ final class CommandRouter {
     startPoints.releaseUnusedShares(this::isSubmitted);
     for (JobController job : jobs.listJobs()) {
       String name = job.getContext().getRecord().name();
-      job.getSavepointScheduler().handleTick(checkpoint -> deleteSavepoint(name, checkpoint));
+      job.getSavepointScheduler()
+          .handleTick(
+              checkpoint -> releaseSavepoint(name, checkpoint, new SavepointOwner.Schedule()));
     }
   }
 
@@ -162,10 +165,20 @@ final class CommandRouter {
     return jobs.findClaimedJob(name).map(job -> new JobCommands(job, tag));
   }
 
-  CompletableFuture<Void> deleteSavepoint(String name, long checkpoint) {
+  CompletableFuture<Void> releaseSavepoints(String name, String ownerId) {
+    JobRecord record = jobs.getJob(name).getContext().getRecord();
+    return CompletableFuture.allOf(
+        record.savepointLog().listLeasedSavepoints(ownerId).stream()
+            .map(
+                checkpoint ->
+                    releaseSavepoint(name, checkpoint, new SavepointOwner.Client(ownerId)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  CompletableFuture<Void> releaseSavepoint(String name, long checkpoint, SavepointOwner owner) {
     JobController job = jobs.getJob(name);
     startPoints.checkNotCopied(
         job.getContext().getRecord().id(), startPoint -> startPoint.getCheckpoint() == checkpoint);
-    return new JobSavepoints(job).deleteSavepoint(checkpoint);
+    return new JobSavepoints(job, owner).releaseSavepoint(checkpoint);
   }
 }

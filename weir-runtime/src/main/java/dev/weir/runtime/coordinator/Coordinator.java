@@ -18,6 +18,7 @@ import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.coordinator.election.LeaderElection;
 import dev.weir.runtime.coordinator.job.JobCommands;
 import dev.weir.runtime.coordinator.job.JobSavepoints;
+import dev.weir.runtime.coordinator.job.SavepointOwner;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;
@@ -300,14 +301,22 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Long> createSavepoint(String jobName) {
+  public CompletableFuture<Long> createSavepoint(String jobName, @Nullable String ownerId) {
+    SavepointOwner owner =
+        ownerId == null ? new SavepointOwner.Operator() : new SavepointOwner.Client(ownerId);
     return runOnLeader(
-        current -> new JobSavepoints(current.getJobs().getJob(jobName)).createSavepoint());
+        current -> new JobSavepoints(current.getJobs().getJob(jobName), owner).createSavepoint());
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseSavepoints(String jobName, String ownerId) {
+    return runCommand(commands -> commands.releaseSavepoints(jobName, ownerId));
   }
 
   @Override
   public CompletableFuture<Void> deleteSavepoint(String jobName, long checkpoint) {
-    return runCommand(commands -> commands.deleteSavepoint(jobName, checkpoint));
+    return runCommand(
+        commands -> commands.releaseSavepoint(jobName, checkpoint, new SavepointOwner.Operator()));
   }
 
   @Override

@@ -7,7 +7,7 @@ package dev.weir.runtime.coordinator;
  * @param httpAddress where clients reach it, or empty
  * @param resumesJobs whether active jobs continue by themselves, or only when they are submitted
  *     again
- * @param maxRereadBytes the size up to which each savepoint reads a job's whole state
+ * @param maxRereadBytes the size up to which an upgrade reads a job's whole state before its switch
  */
 public record CoordinatorSettings(
     String name, long pid, String httpAddress, boolean resumesJobs, long maxRereadBytes) {

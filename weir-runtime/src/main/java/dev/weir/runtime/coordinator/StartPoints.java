@@ -12,6 +12,7 @@ import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.LeaderContext;
+import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.job.JobSavepoints;
 import dev.weir.runtime.coordinator.job.RecordLimit;
@@ -130,6 +131,11 @@ final class StartPoints {
             ? CompletableFuture.completedFuture(null)
             : parent.getPublicationWaits().awaitPublication(savepoint.checkpoint());
     return publication
+        .thenCompose(
+            _ ->
+                parent
+                    .getUnconfirmedSavepoints()
+                    .confirmSavepoint(savepoint, StoreRequests.Priority.FOREGROUND))
         .thenCompose(_ -> jobs.claimJob(forkName))
         .thenCompose(fork -> addShare(parent.getContext(), getRecord(fork), savepoint))
         .thenApply(_ -> startPoint);

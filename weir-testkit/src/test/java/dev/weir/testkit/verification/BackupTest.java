@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -124,12 +125,7 @@ final class BackupTest {
     runScript(
         () -> {
           run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMillis(300));
-          CompletableFuture<BackupResult> interrupted =
-              run.sendRequest(
-                      control ->
-                          CompletableFuture.completedFuture(
-                              List.of(control.createBackup(JOB_NAME, createRequest(null, 3)))))
-                  .getFirst();
+          CompletableFuture<BackupResult> interrupted = startBackup(JOB_NAME);
           while (listNames("data/").isEmpty()) run.sleepFor(Duration.ofMillis(100));
           run.cluster.crashNode(nodeName, Duration.ofSeconds(1).toNanos());
           assertThatThrownBy(() -> verifyBackup(null)).hasMessageContaining("no complete backup");
@@ -146,8 +142,8 @@ final class BackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacesACopyThatIsLost(boolean isOverwritten) {
+  @ValueSource(strings = {"deleted", "overwritten", "silently damaged"})
+  void replacesACopyThatIs(String loss) {
     runScript(
         () -> {
           long savepoint = run.stopJob();
@@ -160,12 +156,86 @@ final class BackupTest {
                           .filter(name -> name.contains("-table-"))
                           .findFirst()
                           .orElseThrow());
-          if (isOverwritten) Files.write(copy, new byte[(int) Files.size(copy)]);
-          else Files.delete(copy);
+          FileTime uploadTime = FileTime.fromMillis(0);
+          if (loss.equals("deleted")) Files.delete(copy);
+          else Files.write(copy, new byte[(int) Files.size(copy)]);
+          if (loss.equals("silently damaged")) Files.setLastModifiedTime(copy, uploadTime);
 
-          assertThat(createBackup(JOB_NAME, savepoint, 3).copiedByteCount()).isPositive();
+          BackupResult repeated = createBackup(JOB_NAME, savepoint, 3);
+          assertThat(repeated.copiedByteCount()).isPositive();
+          assertThat(repeated.warnings()).anyMatch(warning -> warning.contains("had damaged"));
           verifyBackup(savepoint);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 300, 1000})
+  void givesANameToOnlyOneOfTwoJobsWhoseFirstBackupsOverlap(int delayMillis) {
+    runScript(
+        () -> {
+          startOtherJob();
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMillis(300));
+          CompletableFuture<BackupResult> first = startBackup(JOB_NAME);
+          run.sleepFor(Duration.ofMillis(delayMillis));
+          CompletableFuture<BackupResult> second = startBackup("other");
+          run.waitForStatus(_ -> first.isDone() && second.isDone());
+
+          assertThat(List.of(first, second))
+              .filteredOn(CompletableFuture::isCompletedExceptionally)
+              .singleElement()
+              .satisfies(
+                  refused ->
+                      assertThat(refused.exceptionNow())
+                          .hasMessageContaining("those of another job"));
+          verifyBackup(null);
+        });
+  }
+
+  @Test
+  void keepsTheNameOfAJobWhoseManifestsAreDamaged() {
+    runScript(
+        () -> {
+          createBackup(JOB_NAME, null, 3);
+          for (String name : listNames("backups/"))
+            Files.write(directory.resolve(PREFIX + name), new byte[10]);
+          startOtherJob();
+
+          assertThatThrownBy(() -> createBackup("other", null, 3))
+              .hasMessageContaining("those of another job");
+          verifyBackup(createBackup(JOB_NAME, null, 1).checkpoint());
+        });
+  }
+
+  @Test
+  void neverCreatesADirectoryAgainThatHadABackup(@TempDir Path unmountedDirectory) {
+    runScript(
+        () -> {
+          createBackup(JOB_NAME, null, 3);
+          run.cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          run.sleepFor(Duration.ofSeconds(20));
+          Files.move(directory, unmountedDirectory.resolve("volume"));
+
+          assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3))
+              .hasMessageContaining("Mount its file system");
+          assertThat(directory).doesNotExist();
+
+          Files.createDirectories(directory.resolve(PREFIX));
+          verifyBackup(createBackup(JOB_NAME, null, 3).checkpoint());
+        });
+  }
+
+  private void startOtherJob() {
+    run.addSink("other");
+    run.submitJob("other", Map.of("output", "other"), null);
+    run.sleepFor(Duration.ofSeconds(5));
+  }
+
+  private CompletableFuture<BackupResult> startBackup(String jobName) {
+    return run.sendRequest(
+            control ->
+                CompletableFuture.completedFuture(
+                    List.of(control.createBackup(jobName, createRequest(null, 3)))))
+        .getFirst();
   }
 
   @Test
@@ -177,9 +247,7 @@ final class BackupTest {
           long latest = createBackup(JOB_NAME, null, 3).checkpoint();
           assertThatThrownBy(() -> createBackup(JOB_NAME, savepoint, 3))
               .hasMessageContaining("is later than");
-          run.addSink("other");
-          run.submitJob("other", Map.of("output", "other"), null);
-          run.sleepFor(Duration.ofSeconds(3));
+          startOtherJob();
           assertThatThrownBy(() -> createBackup("other", null, 3))
               .hasMessageContaining("those of another job");
 

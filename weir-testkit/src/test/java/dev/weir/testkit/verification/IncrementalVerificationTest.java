@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.TableSelection;
 import dev.weir.runtime.collection.VerificationMark;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.Snapshots;
@@ -29,13 +30,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Savepoints of a state that is too large to be read in full each time. */
+/** Savepoints of a state that is too large for an upgrade to read in full before its switch. */
 final class IncrementalVerificationTest {
   private static final long DISK_BYTES = 16 << 20;
 
@@ -44,11 +46,12 @@ final class IncrementalVerificationTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"nothing", "worker", "coordinator", "rescale", "stop and resume"})
-  void readsNoVerifiedTableAgainAfter(String change) {
+  void upgradeReadsNoVerifiedTableBeforeItsSwitchAfter(String change) {
     runScript(
         DISK_BYTES,
         table -> {
-          run.createSavepoint();
+          upgradeJob(2);
+          waitUntilConfirmed();
           run.sleepFor(Duration.ofSeconds(1));
           switch (change) {
             case "worker", "coordinator" ->
@@ -61,11 +64,89 @@ final class IncrementalVerificationTest {
             default -> {}
           }
           run.sleepFor(Duration.ofSeconds(20));
+          waitUntilConfirmed();
           assertThat(findLargestTable(JOB_NAME).getName()).isEqualTo(table.getName());
 
-          assertThat(countReads(table, run::createSavepoint)).isZero();
-          assertThat(countReads(table, run::stopJob)).isZero();
+          assertThat(countReads(table, () -> upgradeJob(4))).isZero();
+          assertThat(run.waitForStatus(_ -> true).unconfirmedSavepoints()).hasSize(1);
+          assertThat(countReads(table, this::waitUntilConfirmed)).isPositive();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "stop", "cancel and stop"})
+  void refusesSavepointOfSilentDamageWithoutALocalCopy(String request) {
+    runScript(
+        0,
+        table -> {
+          run.sleepFor(Duration.ofMinutes(3));
+          long first = run.createSavepoint();
+          damageSilently(table);
+
+          assertThatThrownBy(() -> sendSavepointRequest(request))
+              .hasMessageContaining(table.getObjectName());
+          assertThat(run.waitForStatus(_ -> true).savepoints()).containsExactly(first);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"savepoint", "stop"})
+  void repairsSilentDamageBeforeItConfirms(String request) {
+    runScript(
+        DISK_BYTES,
+        table -> {
+          run.sleepFor(Duration.ofMinutes(3));
+          damageSilently(table);
+          sendSavepointRequest(request);
+
+          assertLatestSavepointIntact();
+          assertThat(run.waitForStatus(_ -> true).unconfirmedSavepoints()).isEmpty();
+        });
+  }
+
+  @Test
+  void neverConfirmsUpgradeSavepointWithSilentDamage() {
+    runScript(
+        DISK_BYTES,
+        table -> {
+          run.sleepFor(Duration.ofMinutes(3));
+          damageSilently(table);
+          upgradeJob(2);
+          long savepoint = run.waitForStatus(_ -> true).savepoints().getLast();
+          run.cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
+          run.sleepFor(Duration.ofMinutes(2));
+
+          JobStatus status = run.waitForStatus(JobStatus::isDegraded);
+          assertThat(status.unconfirmedSavepoints()).containsExactly(savepoint);
+          assertThat(status.message())
+              .contains("Savepoint %d cannot be restored".formatted(savepoint));
+          assertThat(findLargestTable(JOB_NAME).getName()).isNotEqualTo(table.getName());
+          assertThatThrownBy(
+                  () -> startOtherJob(new SavepointOrigin(JOB_NAME, savepoint, false, false)))
+              .hasMessageContaining(table.getObjectName());
+        });
+  }
+
+  @Test
+  void showsProgressOfSavepoint() {
+    runScript(
+        DISK_BYTES,
+        _ -> {
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
+          var _ =
+              run.sendRequest(
+                  control ->
+                      CompletableFuture.completedFuture(
+                          List.of(control.createSavepoint(JOB_NAME))));
+
+          run.waitForStatus(status -> status.message().contains("Workers have verified"));
+          run.waitForStatus(
+              status -> !status.savepoints().isEmpty() && !status.message().contains("verified"));
+        });
+  }
+
+  private void waitUntilConfirmed() {
+    run.waitForStatus(status -> status.unconfirmedSavepoints().isEmpty());
   }
 
   @Test
@@ -74,15 +155,15 @@ final class IncrementalVerificationTest {
         DISK_BYTES,
         table -> {
           assertThat(countReads(table, () -> run.sleepFor(Duration.ofMinutes(3)))).isPositive();
-          assertThat(countReads(table, run::createSavepoint)).isZero();
-          run.sleepFor(Duration.ofSeconds(1));
+          assertThat(countReads(table, () -> upgradeJob(2))).isZero();
+
+          waitUntilConfirmed();
           assertThat(store.listObjects(getPrefix(JOB_NAME) + "verified/"))
               .singleElement()
               .satisfies(mark -> store.invertContent(mark.name()));
           run.cluster.crashNode("coordinator0", Duration.ofSeconds(1).toNanos());
           run.sleepFor(Duration.ofSeconds(20));
-
-          assertThat(countReads(table, run::createSavepoint)).isPositive();
+          assertThat(countReads(table, () -> upgradeJob(3))).isPositive();
         });
   }
 
@@ -92,6 +173,7 @@ final class IncrementalVerificationTest {
     runScript(
         DISK_BYTES,
         table -> {
+          run.sleepFor(Duration.ofMinutes(3));
           long first = run.createSavepoint();
           run.sendRequest(control -> control.deleteSavepoint(JOB_NAME, first).thenApply(_ -> true));
           loseTable(table, loss);
@@ -108,7 +190,7 @@ final class IncrementalVerificationTest {
         0,
         table -> {
           run.createSavepoint();
-          run.sleepFor(Duration.ofSeconds(3));
+          run.sleepFor(Duration.ofMinutes(3));
           loseTable(table, loss);
 
           assertThatThrownBy(() -> sendSavepointRequest(request))
@@ -184,15 +266,15 @@ final class IncrementalVerificationTest {
           SavepointOrigin origin = new SavepointOrigin(JOB_NAME, run.stopJob(), false, false);
           startOtherJob(origin);
 
-          assertThat(countReads(table, this::createOtherSavepoint)).isZero();
+          assertThat(countReads(table, () -> upgradeJob("other", 2))).isZero();
           loseTable(table, "overwrite");
-          assertThat(countReads(table, this::createOtherSavepoint)).isPositive();
+          assertThat(countReads(table, () -> upgradeJob("other", 3))).isPositive();
         });
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void readsTheCopyOfAnImportOnlyIfTheImportWasModified(boolean isModified) {
+  void acceptsTheCopyOfAnImportOnlyIfItIsIntact(boolean isDamaged) {
     runScript(
         DISK_BYTES,
         table -> {
@@ -202,12 +284,18 @@ final class IncrementalVerificationTest {
           run.sleepFor(Duration.ofSeconds(5));
           String importPrefix = JobRecord.getPrefix(origin.jobName());
           storeAsImport(importPrefix);
-          if (isModified) store.invertRange(importPrefix + table.getObjectName(), 0, 0);
+          if (isDamaged) {
+            store.invertRangeSilently(
+                importPrefix + table.getObjectName(), table.getLocation().offset(), 1);
+            assertThatThrownBy(() -> startOtherJob(origin))
+                .hasMessageContaining("The copy of the saved state is damaged");
+            assertThat(run.readRecord("other").configuration()).isNull();
+            return;
+          }
           startOtherJob(origin);
 
-          long readCount =
-              countReads("other", findLargestTable("other"), this::createOtherSavepoint);
-          assertThat(readCount > 0).isEqualTo(isModified);
+          assertThat(countReads("other", findLargestTable("other"), () -> upgradeJob("other", 2)))
+              .isZero();
         });
   }
 
@@ -275,10 +363,14 @@ final class IncrementalVerificationTest {
   }
 
   private void upgradeJob(int parallelism) {
-    JobSubmission current = run.sendRequest(control -> control.getSubmission(JOB_NAME));
+    upgradeJob(JOB_NAME, parallelism);
+  }
+
+  private void upgradeJob(String jobName, int parallelism) {
+    JobSubmission current = run.sendRequest(control -> control.getSubmission(jobName));
     JobSubmission next =
         new JobSubmission(
-            JOB_NAME,
+            jobName,
             current.definition(),
             current.settings().withParallelism(parallelism),
             true,
@@ -290,10 +382,6 @@ final class IncrementalVerificationTest {
     run.addSink("other");
     run.submitJob("other", Map.of("output", "other"), origin);
     run.sleepFor(Duration.ofSeconds(10));
-  }
-
-  private void createOtherSavepoint() {
-    run.sendRequest(control -> control.createSavepoint("other"));
   }
 
   /** Copies the stopped job's objects, and last its manifest, as an import has them. */

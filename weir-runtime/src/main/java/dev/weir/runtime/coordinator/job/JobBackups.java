@@ -23,14 +23,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a job's backups, one at a time. Nothing of one is in the job's record, so it ends with the
- * term, and a repetition uses what it has copied. Runs in the leader's event loop.
+ * Runs a job's backups, one at a time. The job's record has only the targets, so a backup ends with
+ * the term, and a repetition uses what it has copied. Runs in the leader's event loop.
  */
 public final class JobBackups {
   private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -38,6 +39,9 @@ public final class JobBackups {
   private final JobController controller;
   private final JobContext job;
   private CompletableFuture<?> latestBackup = CompletableFuture.completedFuture(null);
+
+  /** The work on the tables of the running backup. */
+  private List<CompletableFuture<TableCopy.Result>> runningCopies = List.of();
 
   JobBackups(JobController controller) {
     this.controller = controller;
@@ -81,7 +85,28 @@ public final class JobBackups {
             writer ->
                 callStores(writer::planCopies)
                     .thenCompose(copies -> runCopies(request, record, writer, copies))
-                    .whenComplete((_, _) -> closeWriter(writer)));
+                    .whenComplete((_, _) -> closeWriter(writer)))
+        .whenComplete((_, _) -> runningCopies = List.of())
+        .thenCompose(result -> recordTarget(record.id(), target).thenApply(_ -> result));
+  }
+
+  private CompletableFuture<Void> recordTarget(String jobId, BackupTarget target) {
+    return job.store()
+        .updateRecord(
+            record ->
+                record.id().equals(jobId)
+                    ? record.withSavepointLog(
+                        record.savepointLog().withBackupTarget(target.computeId()))
+                    : record);
+  }
+
+  Optional<String> findProgress() {
+    long doneCount = runningCopies.stream().filter(CompletableFuture::isDone).count();
+    return runningCopies.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "A backup has copied or verified %d of its %d parts."
+                .formatted(doneCount, runningCopies.size()));
   }
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */
@@ -109,6 +134,7 @@ public final class JobBackups {
             prepared -> {
               List<CompletableFuture<TableCopy.Result>> results =
                   copies.stream().map(copy -> copyTables(requests, copy)).toList();
+              runningCopies = results;
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                   .thenCompose(
                       _ -> controller.getPublicationWaits().awaitPublication(manifest.checkpoint()))
@@ -128,7 +154,7 @@ public final class JobBackups {
               Map<String, String> losses = report.result().losses();
               if (losses.isEmpty()) return report.result();
               job.reportSuspects(losses.keySet());
-              losses.keySet().forEach(controller.getVerifier()::recordDamage);
+              controller.getVerifier().recordDamage(losses.keySet());
               RequestException refusal =
                   createRefusal("Cannot take the backup: " + losses.values().iterator().next());
               requests.failRequests(refusal);
@@ -145,6 +171,9 @@ public final class JobBackups {
       throws IOException {
     writer.completeBackup(copied, prepared.fingerprintsBySource());
     List<String> warnings = new ArrayList<>();
+    if (writer.hasReplacedCopy())
+      warnings.add(
+          "The target had damaged a state file. This backup has a new copy; earlier ones that have that file cannot be restored.");
     prepared
         .fingerprintsBySource()
         .forEach(

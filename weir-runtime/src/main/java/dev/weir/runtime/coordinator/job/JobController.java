@@ -92,6 +92,7 @@ public final class JobController implements AttemptListener {
   private final JobPurger purger;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
+  private final UnconfirmedSavepoints unconfirmedSavepoints;
   private final JobBackups backups;
   private final PublicationWaits publicationWaits;
   private final SavepointScheduler savepointScheduler;
@@ -142,6 +143,7 @@ public final class JobController implements AttemptListener {
     placements = new PlacementPolicy(this, taskCounter, reservations);
     collector = new GarbageCollector(job);
     verifier = new SavepointVerifier(job);
+    unconfirmedSavepoints = new UnconfirmedSavepoints(job, verifier);
     backups = new JobBackups(this);
     publicationWaits = new PublicationWaits(this);
     savepointScheduler = new SavepointScheduler(this);
@@ -189,6 +191,10 @@ public final class JobController implements AttemptListener {
 
   SavepointVerifier getVerifier() {
     return verifier;
+  }
+
+  public UnconfirmedSavepoints getUnconfirmedSavepoints() {
+    return unconfirmedSavepoints;
   }
 
   public SavepointScheduler getSavepointScheduler() {
@@ -299,7 +305,10 @@ public final class JobController implements AttemptListener {
     reconcileJob();
     collector.collectIfDue();
     definitions.collectIfDue();
-    if (isActive()) verifier.handleTick();
+    if (isActive()) {
+      verifier.handleTick();
+      unconfirmedSavepoints.handleTick();
+    }
     monitor.handleTick(getAttempt().orElse(null));
     getPreparation()
         .map(Preparation::getConfiguration)
@@ -345,7 +354,7 @@ public final class JobController implements AttemptListener {
     if (report instanceof Report.WarmedUp warmedUp) switchPlanner.recordWarmUp(worker, warmedUp);
     supervisor.recordReport(worker, report);
     if (report instanceof Report.Failed failed && failed.failure().damagedObject() != null)
-      verifier.recordDamage(failed.failure().damagedObject());
+      verifier.recordDamage(List.of(failed.failure().damagedObject()));
     getAttempt().orElseThrow().handleReport(worker, report);
   }
 
@@ -587,8 +596,12 @@ public final class JobController implements AttemptListener {
     JobRecord record = saved.withWorkerCount(placements.getLastWorkerCount());
     // A cancel or a halt may have overtaken the save.
     if (!record.goal().state().isActive()) return record;
-    if (kinds.stream().anyMatch(Kind::takesSavepoint))
+    if (kinds.stream().anyMatch(Kind::takesSavepoint)) {
       record = record.withCheckpoints(record.checkpoints().withSavepoint());
+      if (verifier.isPartlyRead(manifest.checkpoint()))
+        record =
+            record.withSavepointLog(record.savepointLog().withUnconfirmed(manifest.checkpoint()));
+    }
     if (manifest.isInputFinished())
       return record.withGoal(new Goal(JobState.FINISHED, "All input is published.", true));
     if (kinds.contains(Kind.STOP))
@@ -724,7 +737,12 @@ public final class JobController implements AttemptListener {
   public JobStatus buildStatus(Optional<String> metadataOutage) {
     JobStatusBuilder builder =
         new JobStatusBuilder(
-            job, getAttempt().orElse(null), collector, savepointScheduler.findFailure(), monitor);
+            job,
+            getAttempt().orElse(null),
+            collector,
+            unconfirmedSavepoints.findDamage().or(savepointScheduler::findFailure),
+            verifier.findProgress().or(backups::findProgress),
+            monitor);
     if (phase instanceof Preparing(var preparation))
       return builder.buildStatus(JobState.WAITING, Optional.of(preparation.describeWait()));
     if (!isActive()) {

@@ -5,7 +5,6 @@ import static dev.weir.runtime.control.RequestException.createRefusal;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
-import dev.weir.runtime.checkpoint.ScheduledSavepoints;
 import dev.weir.runtime.collection.ShareMarkers;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -27,14 +26,14 @@ public final class JobSavepoints {
   private final JobController controller;
   private final JobContext job;
   private final String jobId;
-  private final boolean isScheduled;
+  private final SavepointOwner owner;
 
   public JobSavepoints(JobController controller) {
-    this(controller, /* isScheduled= */ false);
+    this(controller, new SavepointOwner.Operator());
   }
 
-  JobSavepoints(JobController controller, boolean isScheduled) {
-    this.isScheduled = isScheduled;
+  public JobSavepoints(JobController controller, SavepointOwner owner) {
+    this.owner = owner;
     this.controller = controller;
     job = controller.getContext();
     jobId = job.getRecord().id();
@@ -102,21 +101,17 @@ public final class JobSavepoints {
                 job.store()
                     .updateRecord(
                         record ->
-                            transition
-                                .apply(
-                                    JobCommands.checkNotDeleted(record, jobId),
-                                    savepoint.checkpoint())
-                                .withCheckpoints(record.checkpoints().withSavepoint(savepoint))
-                                .withScheduled(recordOwner(record, savepoint.checkpoint()))))
+                            owner.addSavepoint(
+                                transition
+                                    .apply(
+                                        JobCommands.checkNotDeleted(record, jobId),
+                                        savepoint.checkpoint())
+                                    .withSavepointLog(
+                                        record
+                                            .savepointLog()
+                                            .withoutUnconfirmed(savepoint.checkpoint())),
+                                savepoint)))
         .thenApply(_ -> savepoint.checkpoint());
-  }
-
-  /** Requests can share a checkpoint, and the schedule must not delete an operator's savepoint. */
-  private ScheduledSavepoints recordOwner(JobRecord record, long checkpoint) {
-    if (!isScheduled) return record.scheduled().withoutSavepoint(checkpoint);
-    return record.checkpoints().findSavepoint(checkpoint).isPresent()
-        ? record.scheduled()
-        : record.scheduled().withSavepoint(checkpoint);
   }
 
   private static JobRecord checkLimits(JobRecord record) {
@@ -129,16 +124,16 @@ public final class JobSavepoints {
     return record;
   }
 
-  public CompletableFuture<Void> deleteSavepoint(long checkpoint) {
+  /** Deletes the savepoint, unless the owner is not an operator and another owner remains. */
+  public CompletableFuture<Void> releaseSavepoint(long checkpoint) {
     return markUnknownForks(List.of(findSavepoint(checkpoint)))
         .thenCompose(
             _ ->
                 job.store()
                     .updateRecord(
                         record ->
-                            JobCommands.checkNotDeleted(record, jobId)
-                                .withCheckpoints(record.checkpoints().withoutSavepoint(checkpoint))
-                                .withScheduled(record.scheduled().withoutSavepoint(checkpoint))));
+                            owner.releaseSavepoint(
+                                JobCommands.checkNotDeleted(record, jobId), checkpoint)));
   }
 
   /** Precedes the removal of {@code savepoints} from the record. */

@@ -4,8 +4,10 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +41,7 @@ public final class Preparation {
 
   private @Nullable Failure failure;
   private List<String> changedSinks = List.of();
+  private boolean isVerifying;
   private int requestCount;
   private long nextRequestNanos;
   private @Nullable CheckpointManifest trialManifest;
@@ -68,6 +72,7 @@ public final class Preparation {
    */
   void ensureSent(@Nullable CheckpointManifest trialManifest) {
     this.trialManifest = trialManifest;
+    if (isVerifying) return;
     if (requestIdsByWorker.isEmpty()
         || controller.getContext().leader().getNanos() - nextRequestNanos >= 0) sendRequest();
   }
@@ -75,7 +80,41 @@ public final class Preparation {
   public void handlePrepared(Report.Prepared report) {
     if (!requestIdsByWorker.containsValue(report.requestId())) return;
     changedSinks = report.changedSinks();
-    result.complete(report.restorePoint());
+    StartPoint startPoint = target.startPoint();
+    if (startPoint == null || startPoint.isShared()) result.complete(report.restorePoint());
+    else verifyCopy(report.restorePoint());
+  }
+
+  /** A store copies damage too, and the origin may be deleted as soon as the job is accepted. */
+  private void verifyCopy(CheckpointRef restorePoint) {
+    isVerifying = true;
+    requestIdsByWorker.clear();
+    StoreRequests.Group requests =
+        controller
+            .getContext()
+            .leader()
+            .storeRequests()
+            .createGroup(StoreRequests.Priority.FOREGROUND);
+    var _ =
+        result.whenComplete(
+            (_, _) ->
+                requests.failRequests(RequestException.createRefusal("The submission has ended")));
+    var _ =
+        controller
+            .getVerifier()
+            .verifyRestorePoint(restorePoint, requests)
+            .whenComplete(
+                (losses, thrown) -> {
+                  if (thrown != null)
+                    result.completeExceptionally(
+                        Objects.requireNonNullElse(thrown.getCause(), thrown));
+                  else if (losses.isEmpty()) result.complete(restorePoint);
+                  else
+                    result.completeExceptionally(
+                        RequestException.createRefusal(
+                            "The copy of the saved state is damaged: %s. Repeat the command. If it fails again, start from another backup, checkpoint or import."
+                                .formatted(losses.iterator().next())));
+                });
   }
 
   /** Returns the sinks whose staged rows the accepted target cannot publish. */
@@ -151,6 +190,7 @@ public final class Preparation {
   }
 
   String describeWait() {
+    if (isVerifying) return "The job waits until the copy of its state is verified.";
     return requestIdsByWorker.isEmpty()
         ? "The job waits for a worker that checks its state, input and output."
         : "Worker %s is checking the job's state, input and output."

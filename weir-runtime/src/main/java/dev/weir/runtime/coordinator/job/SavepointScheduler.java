@@ -101,7 +101,7 @@ public final class SavepointScheduler {
     List<Long> savepoints = scheduled.savepoints();
     creation.runIfDue(
         schedule != null && (savepoints.isEmpty() || isOverdue(savepoints.getLast(), schedule)),
-        () -> new JobSavepoints(controller, /* isScheduled= */ true).createSavepoint());
+        () -> new JobSavepoints(controller, new SavepointOwner.Schedule()).createSavepoint());
     deletion.runIfDue(
         schedule != null && savepoints.size() > schedule.keptCount(),
         () -> savepointDeleter.apply(savepoints.getFirst()));

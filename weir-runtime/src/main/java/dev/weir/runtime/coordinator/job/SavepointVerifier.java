@@ -2,6 +2,7 @@ package dev.weir.runtime.coordinator.job;
 
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.collection.TableSelection;
 import dev.weir.runtime.collection.VerificationMark;
 import dev.weir.runtime.collection.VerificationMarks;
@@ -13,6 +14,7 @@ import dev.weir.state.KeyGroups;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -26,9 +28,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the workers verify a job's state in the snapshot store, and keeps the {@link
- * VerificationMark} that spares them the tables of earlier passes. It reports lost objects to the
- * workers, whose next snapshots replace them or halt the job. Runs in the leader's event loop. See
+ * Decides when the workers verify a job's state in the snapshot store. A savepoint or stop reads
+ * every table. The {@link VerificationMark} spares an upgrade and the periodic pass of a large
+ * state the tables of earlier passes. It reports lost objects to the workers, whose next snapshots
+ * replace them or halt the job. Runs in the leader's event loop. See
  * journal/savepoint-verification.md.
  */
 final class SavepointVerifier {
@@ -46,7 +49,12 @@ final class SavepointVerifier {
   /** A growth of the state that starts a periodic pass early. */
   private static final long MAX_UNVERIFIED_BYTES_PER_WORKER = 1L << 30;
 
+  /** {@code isFullRead} tells whether the command has read each table that {@code mark} covers. */
+  private record Preverification(VerificationMark mark, boolean isFullRead, long endNanos) {}
+
   private final JobContext job;
+  private final FullReads fullReads;
+  private CompletableFuture<?> latestFullRead = CompletableFuture.completedFuture(null);
 
   private final VerificationMarks marks;
   private CompletableFuture<?> latestStep = CompletableFuture.completedFuture(null);
@@ -56,13 +64,14 @@ final class SavepointVerifier {
   /** The latest mark whose objects were all listed, or null until it is loaded. */
   private @Nullable VerificationMark storedMark;
 
-  private @Nullable VerificationMark preverifiedMark;
-  private long preverifiedNanos;
+  private @Nullable Preverification preverification;
+  private long partlyReadCheckpoint;
   private StoreRequests.@Nullable Group periodicRequests;
   private long pollNanos;
 
   SavepointVerifier(JobContext job) {
     this.job = job;
+    fullReads = new FullReads(job);
 
     marks = new VerificationMarks(job.createRetryingObjects(), job.leader().platform().scheduler());
     pollNanos = job.leader().getNanos();
@@ -98,7 +107,8 @@ final class SavepointVerifier {
     return callRetaining(
         checkpoint,
         () ->
-            readManifest(checkpoint)
+            fullReads
+                .readManifest(checkpoint)
                 .thenCompose(
                     manifest ->
                         new VerificationPass(
@@ -111,11 +121,12 @@ final class SavepointVerifier {
                     }));
   }
 
-  /** Has the next pass read {@code name}, which a task has found missing or damaged. */
-  void recordDamage(String name) {
+  /** Has the next pass read {@code names}, which were found missing or damaged. */
+  void recordDamage(Collection<String> names) {
+    if (names.isEmpty()) return;
     List<VerificationMark.Exclusion> exclusions =
-        List.of(VerificationMark.Exclusion.forObjects(KeyGroups.getRange(0, 1), List.of(name)));
-    preverifiedMark = null;
+        List.of(VerificationMark.Exclusion.forObjects(KeyGroups.getRange(0, 1), names));
+    preverification = null;
     Consumer<VerificationMark> update =
         mark -> {
           if (!mark.equals(VerificationMark.NONE)) storeMark(mark.addExclusions(exclusions));
@@ -135,8 +146,46 @@ final class SavepointVerifier {
         .retainForCopy(
             new PendingCopy(checkpoint, /* backupTarget= */ null),
             () ->
-                checkAllTables(checkpoint)
+                queueFullRead(checkpoint)
                     .thenCompose(result -> lossHandler.apply(result.losses())));
+  }
+
+  /** Concurrent requests take turns, so that they do not multiply the load on the store. */
+  private CompletableFuture<Result> queueFullRead(CheckpointRef checkpoint) {
+    CompletableFuture<?> previous = latestFullRead.exceptionally(_ -> null);
+    CompletableFuture<Result> result =
+        callRetaining(
+            checkpoint,
+            () ->
+                previous.thenCompose(
+                    _ ->
+                        readAllTables(
+                            checkpoint, createRequests(StoreRequests.Priority.FOREGROUND))));
+    latestFullRead = result;
+    return result;
+  }
+
+  CompletableFuture<Result> readAllTables(CheckpointRef checkpoint, StoreRequests.Group requests) {
+    return callRetaining(checkpoint, () -> fullReads.readAllTables(checkpoint, requests))
+        .thenApply(
+            result -> {
+              recordDamage(result.losses().keySet());
+              return reportLosses(result);
+            });
+  }
+
+  /**
+   * Returns the causes of the losses in {@code restorePoint}, which the record does not have yet.
+   */
+  CompletableFuture<Collection<String>> verifyRestorePoint(
+      CheckpointRef restorePoint, StoreRequests.Group requests) {
+    return fullReads
+        .readAllTables(restorePoint, requests)
+        .thenApply(result -> result.losses().values());
+  }
+
+  Optional<String> findProgress() {
+    return fullReads.findProgress();
   }
 
   /**
@@ -144,17 +193,25 @@ final class SavepointVerifier {
    * only the newest tables and lists nothing. It never fails, because that does all that is left.
    */
   CompletableFuture<Void> preverifyTables() {
-    preverifiedMark = null;
+    preverification = null;
     long startNanos = job.leader().getNanos();
     CheckpointRef checkpoint = job.getRecord().checkpoints().getSavepointCandidate();
-    return callRetaining(checkpoint, () -> checkAllTables(checkpoint))
-        .thenCompose(result -> repeatPass(result.mark(), startNanos, Long.MAX_VALUE))
-        .handle(
-            (mark, _) -> {
-              preverifiedMark = mark;
-              preverifiedNanos = job.leader().getNanos();
-              return null;
-            });
+    return (isStopping()
+            ? queueFullRead(checkpoint)
+            : callRetaining(checkpoint, () -> checkAllTables(checkpoint)))
+        .thenCompose(
+            result ->
+                repeatPass(result.mark(), startNanos, Long.MAX_VALUE)
+                    .thenAccept(
+                        mark ->
+                            preverification =
+                                new Preverification(
+                                    mark, result.isFullRead(), job.leader().getNanos())))
+        .exceptionally(_ -> null);
+  }
+
+  private boolean isStopping() {
+    return job.getRecord().spec().isPending(JobSpec.Action.STOP);
   }
 
   /** {@code startNanos} is the start of the pass that has given {@code mark}. */
@@ -168,7 +225,8 @@ final class SavepointVerifier {
     return callRetaining(
             checkpoint,
             () ->
-                readManifest(checkpoint)
+                fullReads
+                    .readManifest(checkpoint)
                     .thenCompose(
                         manifest ->
                             createPass(manifest, checkpoint.manifestObject(), mark)
@@ -181,23 +239,41 @@ final class SavepointVerifier {
   CompletableFuture<SortedMap<String, String>> verifyLastCheckpoint(CheckpointManifest manifest) {
     String name =
         ObjectNames.createName(manifest.checkpoint(), job.getRecord().epoch(), "manifest");
-    VerificationMark preverified = preverifiedMark;
-    preverifiedMark = null;
-    CompletableFuture<Result> pass =
-        preverified != null
-                && job.leader().getMillisSince(preverifiedNanos)
-                    < PREVERIFICATION_TIMEOUT.toMillis()
-            ? new VerificationPass(
-                    job, createRequests(StoreRequests.Priority.URGENT), manifest, name, preverified)
-                .readNewTables()
-            : queueStep(() -> checkAllTables(manifest, name));
-    return pass.thenApply(Result::losses);
+    Preverification previous = preverification;
+    preverification = null;
+    StoreRequests.Group requests = createRequests(StoreRequests.Priority.URGENT);
+    boolean isPreverified =
+        previous != null
+            && (previous.isFullRead() || !isStopping())
+            && job.leader().getMillisSince(previous.endNanos())
+                < PREVERIFICATION_TIMEOUT.toMillis();
+    CompletableFuture<Result> pass;
+    if (previous != null && isPreverified)
+      pass = new VerificationPass(job, requests, manifest, name, previous.mark()).readNewTables();
+    else if (isStopping())
+      pass =
+          fullReads.readAllTables(
+              manifest, name, createRequests(StoreRequests.Priority.FOREGROUND));
+    else pass = queueStep(() -> checkAllTables(manifest, name));
+    boolean followsFullRead = previous != null && isPreverified && previous.isFullRead();
+    return pass.thenApply(
+        result -> {
+          if (!followsFullRead && !result.isFullRead())
+            partlyReadCheckpoint = manifest.checkpoint();
+          return result.losses();
+        });
+  }
+
+  /** Returns whether {@link #verifyLastCheckpoint} has relied on the reads of earlier commands. */
+  boolean isPartlyRead(long checkpoint) {
+    return checkpoint == partlyReadCheckpoint;
   }
 
   private CompletableFuture<Result> checkAllTables(CheckpointRef checkpoint) {
     return queueStep(
         () ->
-            readManifest(checkpoint)
+            fullReads
+                .readManifest(checkpoint)
                 .thenCompose(
                     manifest ->
                         checkAllTables(manifest, checkpoint.manifestObject())
@@ -236,13 +312,6 @@ final class SavepointVerifier {
   private <T> CompletableFuture<T> callRetaining(
       CheckpointRef checkpoint, Supplier<CompletableFuture<T>> action) {
     return job.retained().retainForRead(checkpoint, action);
-  }
-
-  private CompletableFuture<CheckpointManifest> readManifest(CheckpointRef checkpoint) {
-    return job.callSnapshotStore(
-        () ->
-            CheckpointManifest.FORMAT.readDocument(
-                job.createRetryingObjects(), checkpoint.manifestObject()));
   }
 
   private CompletableFuture<VerificationMark> loadMark() {

@@ -32,8 +32,13 @@ import java.util.stream.Stream;
  * does not cover. Runs once, in the leader's event loop.
  */
 final class VerificationPass {
-  /** {@code losses} has the cause for each missing or damaged object. */
-  record Result(VerificationMark mark, SortedMap<String, String> losses) {}
+  /**
+   * The outcome of a pass.
+   *
+   * @param losses the cause for each missing or damaged object
+   * @param isFullRead whether no mark has spared it a table
+   */
+  record Result(VerificationMark mark, SortedMap<String, String> losses, boolean isFullRead) {}
 
   /** {@code manifestMillis} is the manifest's modification time, or 0 if it is not listed. */
   private record Comparison(Map<StateHandle, Set<String>> suspectNames, long manifestMillis) {}
@@ -47,6 +52,7 @@ final class VerificationPass {
   private final List<Exclusion> exclusions = new ArrayList<>();
   private final Map<StateHandle, Map<String, Long>> skippedSizes = new LinkedHashMap<>();
   private boolean isRootLost;
+  private long readByteCount;
 
   VerificationPass(
       JobContext job,
@@ -59,6 +65,16 @@ final class VerificationPass {
     this.manifest = manifest;
     this.manifestObject = manifestObject;
     this.previous = previous.appliesTo(manifestObject) ? previous : VerificationMark.NONE;
+  }
+
+  /** Applies to a pass that reads all tables. */
+  String describeProgress() {
+    long stateByteCount = manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum();
+    return "Workers have verified %d of the %d MiB of checkpoint %d."
+        .formatted(
+            Math.min(readByteCount, stateByteCount) >> 20,
+            stateByteCount >> 20,
+            manifest.checkpoint());
   }
 
   /** Checks nothing of the tables that the previous mark covers. */
@@ -121,6 +137,7 @@ final class VerificationPass {
         .thenApply(
             report -> {
               isRootLost |= report.result().partCount() == 0;
+              readByteCount += report.result().readByteCount();
               losses.putAll(report.result().losses());
               excludeObjects(check.handle(), report.result().losses().keySet());
               return report.result();
@@ -170,7 +187,7 @@ final class VerificationPass {
                 manifest.streamHandles().mapToLong(StateHandle::stateByteCount).sum(),
                 previous.rereadCount(),
                 previous.rereadEpochMillis());
-    return new Result(mark.addExclusions(exclusions), losses);
+    return new Result(mark.addExclusions(exclusions), losses, previous.manifestObject().isEmpty());
   }
 
   private static CompletableFuture<Void> awaitAll(Stream<CompletableFuture<?>> futures) {

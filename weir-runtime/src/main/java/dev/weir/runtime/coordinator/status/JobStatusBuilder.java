@@ -30,7 +30,8 @@ public record JobStatusBuilder(
     JobContext job,
     @Nullable AttemptController attempt,
     GarbageCollector collector,
-    Optional<String> scheduleFailure,
+    Optional<String> savepointFailure,
+    Optional<String> savepointProgress,
     JobMonitor monitor) {
   private static final long SLOW_PHASE_MILLIS = 5000;
   private static final long RECOVERY_WINDOW_MILLIS = 60_000;
@@ -55,8 +56,9 @@ public record JobStatusBuilder(
             () -> Optional.ofNullable(attempt).flatMap(current -> findWarning(current, lagMillis)));
     String message =
         warning
-            .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
-            .orElseGet(() -> describeEnd(record.goal()));
+                .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
+                .orElseGet(() -> describeEnd(record.goal()))
+            + savepointProgress.map(" "::concat).orElse("");
     long latestCheckpoint =
         log.unpublished().isEmpty()
             ? log.getPublishedNumber()
@@ -79,6 +81,7 @@ public record JobStatusBuilder(
             .sum(),
         job.history().getSavedRowCounts(),
         log.savepoints().stream().map(CheckpointRef::checkpoint).toList(),
+        record.savepointLog().unconfirmed(),
         listSinks(lagMillis),
         stages,
         watermarks,
@@ -188,7 +191,7 @@ public record JobStatusBuilder(
         .or(() -> findHighLag(current, lagMillis))
         .or(monitor.getInput()::findLaggingPartition)
         .or(collector::findWarning)
-        .or(() -> scheduleFailure)
+        .or(() -> savepointFailure)
         .or(this::findRepeatedRecovery)
         .or(
             () ->
