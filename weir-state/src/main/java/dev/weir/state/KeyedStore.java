@@ -4,7 +4,7 @@ import dev.weir.api.codec.Codec;
 import dev.weir.api.state.StateRegistry;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +41,21 @@ public interface KeyedStore extends StateRegistry, AutoCloseable {
   <K> K decodeSelectedKey(Codec<K> codec);
 
   /**
-   * Removes the selected key's timers, its time map entries, and its values and maps except those
-   * whose state name passes {@code isKept}. The previous snapshot must be uploaded. It blocks for
-   * remote reads.
+   * Has the tables rewritten without {@code key} in the background, for as long as a call precedes
+   * each barrier. Returns whether {@link #eraseKey} would now delay its snapshot only briefly.
    */
-  default void eraseSelectedKey(Predicate<String> isKept) {
+  default boolean prepareErasure(byte[] key) {
+    return true;
+  }
+
+  /**
+   * Removes the state and timers of {@code key}, and selects it, if the store has its key group.
+   * The next barrier's snapshot references no table with an earlier entry of it, so all stores of
+   * the function need this call. The previous snapshot must be uploaded.
+   *
+   * @param isKept selects the value states that stay, by name and schema
+   */
+  default void eraseKey(byte[] key, BiPredicate<String, String> isKept) {
     throw new UnsupportedOperationException(getClass() + " cannot erase a key");
   }
 

@@ -37,4 +37,12 @@ class StoreModelTest {
       throws IOException {
     new StoreSimulation(seed, cacheDirectory).enableSwitches().runCheckpoints(20);
   }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void storesNoEntryOfErasedKeys(long seed, @TempDir Path cacheDirectory) throws IOException {
+    StoreSimulation simulation = new StoreSimulation(seed, cacheDirectory).enableErasures();
+    (seed % 2 == 0 ? simulation.enableSwitches() : simulation.enableStepSpills())
+        .runCheckpoints(20);
+  }
 }

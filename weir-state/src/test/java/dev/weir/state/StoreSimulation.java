@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.EncodedValue;
+import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.table.BlockCursor;
+import dev.weir.state.table.MergeCursor;
+import dev.weir.state.table.Run;
+import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +57,10 @@ final class StoreSimulation {
   private boolean isInterleaving;
   private boolean hasStepSpills;
   private boolean hasSwitches;
+  private boolean hasErasures;
+
+  /** The key whose erasure the stores prepare. */
+  private String plannedKey;
 
   /** The rows for the next restart, of recent checkpoints of this epoch. */
   private final Map<KeyGroupRange, DetachedRows> warmRows = new LinkedHashMap<>();
@@ -84,6 +93,12 @@ final class StoreSimulation {
   /** Loads rows ahead of restarts, and lets stores take over the rows of their predecessors. */
   StoreSimulation enableSwitches() {
     hasSwitches = true;
+    return this;
+  }
+
+  /** Erases keys at barriers, after any number of checkpoints that prepare it. */
+  StoreSimulation enableErasures() {
+    hasErasures = true;
     return this;
   }
 
@@ -219,6 +234,7 @@ final class StoreSimulation {
   private boolean takeCheckpoint() throws IOException {
     fireTimers(watermark + random.nextInt(6), /* maySpill= */ true);
     if (random.nextBoolean()) visitMarkedKeys();
+    String erasedKey = hasErasures ? advanceErasure() : null;
     checkpoint++;
     tasks.forEach(task -> task.store().beginSnapshot(checkpoint));
     models.forEach(
@@ -245,7 +261,50 @@ final class StoreSimulation {
     savedWatermark = frozenWatermark;
     if (random.nextBoolean()) runBackgroundJobs();
     objects.collectGarbage(checkpoint, handles);
+    if (erasedKey != null) verifyNoEntries(erasedKey);
     return true;
+  }
+
+  /** Returns the key that the next barrier erases, or null. */
+  private String advanceErasure() {
+    if (plannedKey == null || random.nextInt(8) == 0) plannedKey = drawKey();
+    String key = plannedKey;
+    if (random.nextInt(4) != 0) {
+      tasks.forEach(task -> task.store().prepareErasure(encodeKey(key)));
+      return null;
+    }
+    visitMarkedKeys();
+    tasks.forEach(
+        task -> task.store().eraseKey(encodeKey(key), (name, _) -> name.equals("second")));
+    StateModel remainder = new StateModel();
+    remainder.values[1] = getModel(key).values[1];
+    models.put(key, remainder);
+    if (random.nextInt(4) == 0) spillState(findTask(key));
+    plannedKey = null;
+    return key;
+  }
+
+  /** Reads every entry of the saved tables, also those that no task can reach. */
+  private void verifyNoEntries(String key) throws IOException {
+    byte[] keyBytes = encodeKey(key);
+    long hash = KeyGroups.hashKey(keyBytes, 0, keyBytes.length);
+    int entryCount = 0;
+    for (StateHandle handle : savedHandles) {
+      if (handle.rootObject() == null) continue;
+      for (Run run : SnapshotRoot.loadRoot(objects, handle).runs()) {
+        MergeCursor cursor =
+            new MergeCursor(
+                TableReader.createUncachedReader(objects),
+                List.of(run.withKeyGroups(KeyGroups.getRange(0, 1))));
+        int hashOffset = run.getTreeId() == Run.KEY_TREE ? 0 : Long.BYTES;
+        for (BlockCursor entry; (entry = cursor.readNextEntry()) != null; ) {
+          if (entry.getKey().getLong(hashOffset) == hash) entryCount++;
+        }
+      }
+    }
+    assertThat(entryCount)
+        .as("stored entries of %s", key)
+        .isEqualTo(savedModels.get(key).values[1] == null ? 0 : 1);
   }
 
   /** Spills before the next checkpoint. No task runs meanwhile. */

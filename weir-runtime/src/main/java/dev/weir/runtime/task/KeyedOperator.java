@@ -10,10 +10,10 @@ import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.SessionWindowOperator;
 import dev.weir.api.internal.SlidingWindowOperator;
 import dev.weir.api.internal.table.TableRuntime;
-import dev.weir.api.internal.table.TableSchema;
 import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
+import dev.weir.runtime.restore.TableUpgrade;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import java.lang.invoke.MethodHandle;
@@ -245,7 +245,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
     meter.countCall();
     isInCheckpointCallback = false;
     callbackKey = null;
-    store.eraseSelectedKey(name -> name.startsWith(TableSchema.STATE_PREFIX));
+    store.eraseKey(key, TableUpgrade::isTableState);
     erasedKey = key;
   }
 

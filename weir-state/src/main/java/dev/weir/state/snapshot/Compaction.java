@@ -49,6 +49,7 @@ final class Compaction {
   private final List<Run> inputs;
   private final boolean dropsTombstones;
   private final long expiredTime;
+  private final @Nullable ErasedKey erasedKey;
   private final List<Run> outputs = new ArrayList<>();
 
   /** The tables of an inline step. The offset of each one's location is its index here. */
@@ -60,6 +61,16 @@ final class Compaction {
   private volatile boolean isAbandoned;
 
   Compaction(Context context, List<Run> inputs, List<Run> treeRuns, long expiredTime) {
+    this(context, inputs, treeRuns, expiredTime, null);
+  }
+
+  Compaction(
+      Context context,
+      List<Run> inputs,
+      List<Run> treeRuns,
+      long expiredTime,
+      @Nullable ErasedKey erasedKey) {
+    this.erasedKey = erasedKey;
     this.context = context;
     this.inputs = List.copyOf(inputs);
     this.expiredTime = expiredTime;
@@ -142,7 +153,7 @@ final class Compaction {
    * Reserves names for a step that writes about {@code maxBytes} or less. The caller runs it once a
    * stored root lists them.
    */
-  Runnable planStep(String namePrefix, long maxBytes) {
+  Step planStep(String namePrefix, long maxBytes) {
     long maxOutputBytes =
         inputs.stream()
             .mapToLong(
@@ -155,12 +166,25 @@ final class Compaction {
     return step;
   }
 
+  /** Does the remaining work in the upload of the snapshot that adopts the result. */
+  void runToEnd(String namePrefix) throws IOException {
+    Step lastStep = planStep(namePrefix, Long.MAX_VALUE);
+    try {
+      lastStep.mergeRuns();
+    } finally {
+      lastStep.hasEnded = true;
+      collectStep();
+    }
+    if (!isFinished)
+      throw new IOException("The store of %s is closed".formatted(context.spec().taskName()));
+  }
+
   void abandonCompaction() {
     isAbandoned = true;
   }
 
   /** Its results are visible to other threads once {@link #hasEnded} is set. */
-  private final class Step implements Runnable {
+  final class Step implements Runnable {
     private final List<String> reservedNames;
     private final @Nullable EntryKey startKey;
     private final long maxBytes;
@@ -248,6 +272,9 @@ final class Compaction {
         valueOffset = 0;
       }
       if ((length < 0 && dropsTombstones)
+          || (erasedKey != null
+              && erasedKey.coversEntry(
+                  getTreeId(), entry.getKey(), entry.getSequence(), length < 0))
           || StateDescriptor.isExpired(entry.getKey().getTime(), expiredTime)) {
         return;
       }

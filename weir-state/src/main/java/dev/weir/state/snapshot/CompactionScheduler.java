@@ -2,6 +2,7 @@ package dev.weir.state.snapshot;
 
 import dev.weir.state.table.Run;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -40,9 +41,12 @@ final class CompactionScheduler {
    */
   void replaceRuns(Map<Run, Run> replacements) {
     unfilteredRuns.replaceAll(run -> replacements.getOrDefault(run, run));
+    dropCompactionsOf(replacements.keySet());
+  }
+
+  void dropCompactionsOf(Collection<Run> runs) {
     for (Compaction compaction : List.copyOf(compactions)) {
-      if (compaction.getInputs().stream().anyMatch(replacements::containsKey))
-        dropCompaction(compaction);
+      if (compaction.getInputs().stream().anyMatch(runs::contains)) dropCompaction(compaction);
     }
   }
 
@@ -75,8 +79,8 @@ final class CompactionScheduler {
   }
 
   /** Adds the compactions that {@code runs} need. An inline run is not readable yet. */
-  void planCompactions(RunSet runs, FrozenState state) {
-    Set<Run> busyRuns = new HashSet<>();
+  void planCompactions(RunSet runs, FrozenState state, List<Run> rewrittenRuns) {
+    Set<Run> busyRuns = new HashSet<>(rewrittenRuns);
     runs.getAllRuns().stream().filter(Run::isInline).forEach(busyRuns::add);
     compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
     List<Run> keyRuns = runs.getRuns(Run.KEY_TREE);

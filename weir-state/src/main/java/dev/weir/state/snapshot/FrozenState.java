@@ -3,6 +3,7 @@ package dev.weir.state.snapshot;
 import dev.weir.state.table.Run;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store at a barrier or a spill, relative to its previous snapshot.
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param rowBytes see {@link SnapshotRoot}
  * @param heldExpiredTimes by tree, the earlier times up to which the upload may drop entries, if it
  *     precedes due callbacks that still read them
+ * @param erasedKey the erasure that a barrier applies or prepares, if any
  */
 public record FrozenState(
     long checkpoint,
@@ -25,7 +27,8 @@ public record FrozenState(
     boolean isResident,
     long rowCount,
     long rowBytes,
-    Map<Integer, Long> heldExpiredTimes) {
+    Map<Integer, Long> heldExpiredTimes,
+    @Nullable ErasedKey erasedKey) {
   long getExpiredTime(int treeId) {
     Long heldTime = heldExpiredTimes.get(treeId);
     if (heldTime != null) return heldTime;

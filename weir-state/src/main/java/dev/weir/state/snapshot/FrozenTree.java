@@ -28,8 +28,7 @@ public record FrozenTree(
     int treeId, RowArena rows, long changedBytes, long retiredBytes, int retiredSequence) {
   /** Writes the changes: one run, and for a time map a second one with its dense times. */
   List<Run> writeRuns(
-      int sequence,
-      long expiredTime,
+      FrozenState state,
       KeyGroupRange keyGroups,
       TableSizes sizes,
       String namePrefix,
@@ -38,18 +37,18 @@ public record FrozenTree(
     List<Run> runs = new ArrayList<>();
     LargeValueLimit.UPLOADS.runAction(
         rows.getMaxRowBytes(),
-        () -> runs.addAll(writeChanges(sequence, expiredTime, keyGroups, sizes, namePrefix, sink)));
+        () -> runs.addAll(writeChanges(state, keyGroups, sizes, namePrefix, sink)));
     return runs;
   }
 
   private List<Run> writeChanges(
-      int sequence,
-      long expiredTime,
+      FrozenState state,
       KeyGroupRange keyGroups,
       TableSizes sizes,
       String namePrefix,
       RunWriter.TableSink sink)
       throws IOException {
+    long expiredTime = state.getExpiredTime(treeId);
     boolean isTimeMap = treeId != Run.KEY_TREE && treeId != Run.TIMER_TREE;
     long sparseBytes = isTimeMap ? 0 : changedBytes;
     long denseBytes = isTimeMap ? changedBytes / 2 : 0;
@@ -60,12 +59,12 @@ public record FrozenTree(
         new RunWriter(treeId, keyGroups, true, sizes, denseBytes, i -> namePrefix + "d" + i, sink);
     try (RowSorter sorter = new RowSorter(rows)) {
       int rowCount = sorter.getRowCount();
-      if (!isTimeMap) writeRows(sorter, 0, rowCount, sequence, sparseWriter);
+      if (!isTimeMap) writeRows(sorter, 0, rowCount, state, sparseWriter);
       for (int start = 0, end; isTimeMap && start < rowCount; start = end) {
         end = findEndOfTime(sorter, start);
         if (StateDescriptor.isExpired(getTime(sorter, start), expiredTime)) continue;
         boolean isDense = (end - start) * (changedBytes / rowCount) >= sizes.denseTimeBytes();
-        writeRows(sorter, start, end, sequence, isDense ? denseWriter : sparseWriter);
+        writeRows(sorter, start, end, state, isDense ? denseWriter : sparseWriter);
       }
     }
     return Stream.of(sparseWriter.finishRun(), denseWriter.finishRun())
@@ -92,8 +91,10 @@ public record FrozenTree(
     return low;
   }
 
-  private static void writeRows(
-      RowSorter sorter, int start, int end, int sequence, RunWriter writer) throws IOException {
+  private void writeRows(RowSorter sorter, int start, int end, FrozenState state, RunWriter writer)
+      throws IOException {
+    int sequence = state.sequence();
+    ErasedKey erasedKey = state.erasedKey();
     EntryKey key = new EntryKey();
     for (int i = start; i < end; i++) {
       long address = sorter.scanAddress(i);
@@ -102,6 +103,10 @@ public record FrozenTree(
       // A timer that was deleted and registered again has a tombstone too, which is void.
       if (length == Rows.TOMBSTONE && (sorter.hasKeyAt(i - 1, key) || sorter.hasKeyAt(i + 1, key)))
         continue;
+      if (length == Rows.TOMBSTONE
+          && erasedKey != null
+          && !erasedKey.isPlanned()
+          && erasedKey.coversEntry(treeId, key, sequence, /* isTombstone= */ true)) continue;
       int offset = writer.addEntry(key, sequence, length);
       if (length > 0) {
         NativeMemory.readBytes(

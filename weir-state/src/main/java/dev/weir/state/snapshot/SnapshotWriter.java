@@ -58,6 +58,7 @@ public final class SnapshotWriter {
   private final MemoryBudget.Account account;
   private final LocalCopies localCopies;
   private final CompactionScheduler compactions;
+  private final ErasureRewrites rewrites;
   private final CompactionBudget budget;
   private final DroppedStates droppedStates;
   private final AtomicLong compactedBytes = new AtomicLong();
@@ -90,11 +91,11 @@ public final class SnapshotWriter {
     localCopies = new LocalCopies(spec, resources);
     runSet = new RunSet(runs.stream().mapToInt(Run::getMaxSequence).max().orElse(0), runs);
     checkpointRuns = runSet.getAllRuns();
-    compactions =
-        new CompactionScheduler(
-            new Compaction.Context(
-                spec, resources.tableSizes(), localCopies, compactedBytes, droppedStates),
-            runSet);
+    Compaction.Context context =
+        new Compaction.Context(
+            spec, resources.tableSizes(), localCopies, compactedBytes, droppedStates);
+    compactions = new CompactionScheduler(context, runSet);
+    rewrites = new ErasureRewrites(context, compactions);
     budget = new CompactionBudget(spec.keyGroups(), resources.tableSizes());
     pinUsedNames();
   }
@@ -112,6 +113,13 @@ public final class SnapshotWriter {
     localCopies.downloadUrgently(runSet.getRuns(treeId));
   }
 
+  /** Returns whether an erasure of {@code key} would add little to the upload of its snapshot. */
+  public boolean isPreparedFor(ErasedKey key) {
+    return rewrites.isPrepared(key)
+        || RunSet.estimateOwnBytes(runSet.getAllRuns().stream().filter(key::mayBeIn).toList())
+            <= resources.tableSizes().getPackedRunBytes();
+  }
+
   /** Takes over the references of {@code state}'s trees. */
   public PendingSnapshot createUpload(FrozenState state) {
     long frozenBytes = state.trees().stream().mapToLong(FrozenTree::changedBytes).sum();
@@ -127,13 +135,20 @@ public final class SnapshotWriter {
   public void closeWriter() {
     isClosed = true;
     compactions.abandonCompactions();
+    rewrites.abandonRewrites();
     Upload upload = latestUpload;
     if (upload != null) upload.releaseRows();
     localCopies.closeCopies();
   }
 
-  private void pinUsedNames() {
+  private List<String> listReservedNames() {
     List<String> names = compactions.listReservedNames();
+    names.addAll(rewrites.listReservedNames());
+    return names;
+  }
+
+  private void pinUsedNames() {
+    List<String> names = listReservedNames();
     for (Table table : RunSet.listTables(runSet.getAllRuns())) names.add(table.getName());
     localCopies.setPinnedNames(names);
   }
@@ -157,6 +172,7 @@ public final class SnapshotWriter {
     private @Nullable List<Run> compactedRuns;
     private @Nullable List<Run> nextRuns;
     private List<Runnable> compactionSteps = List.of();
+    private List<Runnable> rewriteSteps = List.of();
     private @Nullable StateHandle handle;
     private Set<String> referencedNames = Set.of();
 
@@ -234,8 +250,7 @@ public final class SnapshotWriter {
       try {
         List<Run> runs =
             tree.writeRuns(
-                state.sequence(),
-                state.getExpiredTime(tree.treeId()),
+                state,
                 spec.keyGroups(),
                 sizes,
                 createName(Integer.toHexString(tree.treeId()) + "-"),
@@ -254,9 +269,11 @@ public final class SnapshotWriter {
     }
 
     /** Returns the earlier runs that remain, with the results of finished compactions. */
-    private List<Run> adoptCompactions() {
+    private List<Run> adoptCompactions() throws IOException {
       List<Run> runs = new ArrayList<>(runSet.getAllRuns());
       runs.removeIf(run -> state.isObsolete(run) || droppedStates.containsId(run.getTreeId()));
+      if (!state.isSpill())
+        rewriteSteps = rewrites.advanceRewrites(runs, state, createName("erase"), objects);
       compactions.adoptResults(runs, objects);
       return runs;
     }
@@ -264,7 +281,7 @@ public final class SnapshotWriter {
     /** The new runs are no input of a compaction yet, because their locations are not final. */
     private List<Run> planRuns(List<Run> runs) throws IOException {
       if (!state.isSpill()) replaceLostObjects(runs);
-      compactions.planCompactions(new RunSet(state.sequence(), runs), state);
+      compactions.planCompactions(new RunSet(state.sequence(), runs), state, rewrites.listInputs());
       budget.startCheckpoint(
           state.checkpoint(), changedBytes, RunSet.estimateOwnBytes(writtenRuns));
       compactionSteps =
@@ -312,7 +329,7 @@ public final class SnapshotWriter {
               .toList(),
           runs.stream().filter(run -> nested == null || !isPacked(run)).toList(),
           nested == null ? List.of() : List.of(nested.location().objectName()),
-          compactions.listReservedNames(),
+          listReservedNames(),
           state.rowCount(),
           state.rowBytes());
     }
@@ -378,6 +395,7 @@ public final class SnapshotWriter {
       if (!state.isSpill()) checkpointRuns = runs;
       RunSet.listTables(droppedRuns).forEach(resources.tableCache()::removeIndex);
       compactionSteps.forEach(resources.compactionQueue()::submitJob);
+      rewriteSteps.forEach(resources.compactionQueue()::submitJob);
     }
   }
 }

@@ -218,6 +218,11 @@ final class KeySelection {
     return tree.hasValue(getRow());
   }
 
+  /** Makes the next snapshot store the key's row, if it has one. */
+  void markRowChanged() {
+    if (hasValue()) table.setDirty(row);
+  }
+
   boolean hasSlot(int slotId) {
     return findSlot(slotId) != 0;
   }

@@ -7,6 +7,8 @@ import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.state.DetachedRows;
 import dev.weir.state.HashRange;
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyPage;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
@@ -16,6 +18,7 @@ import dev.weir.state.StoredSchemas;
 import dev.weir.state.memory.MemoryBudget;
 import dev.weir.state.memory.RowTable;
 import dev.weir.state.snapshot.DroppedStates;
+import dev.weir.state.snapshot.ErasedKey;
 import dev.weir.state.snapshot.FrozenState;
 import dev.weir.state.snapshot.FrozenTree;
 import dev.weir.state.snapshot.SharedResources;
@@ -36,8 +39,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,7 @@ public final class TieredStore implements KeyedStore {
   private final SnapshotWriter writer;
   private final ColdReader coldReader;
   private final StoredSchemas schemas;
+  private final KeyGroupRange keyGroups;
   private final StateCatalog catalog;
   private final HotTree keyTree;
   private final RowTable keyTable;
@@ -84,6 +88,7 @@ public final class TieredStore implements KeyedStore {
   private long stepStartBytes;
 
   private @Nullable Runnable keyMigration;
+  private @Nullable ErasedKey erasedKey;
   private int sequence;
   private long watermark = Long.MIN_VALUE;
   private boolean isExpirySuspended;
@@ -100,6 +105,7 @@ public final class TieredStore implements KeyedStore {
       StoreSpec spec, SharedResources resources, RestoredState restored, HotRows rows) {
     account = rows.account();
     schemas = spec.schemas();
+    keyGroups = spec.keyGroups();
     DroppedStates droppedStates = new DroppedStates(restored.states(), schemas.droppedNames());
     writer = new SnapshotWriter(spec, resources, account, restored.runs(), droppedStates);
     coldReader = new ColdReader(writer, resources.lookupExecutor(), resources.restoreExecutor());
@@ -324,10 +330,24 @@ public final class TieredStore implements KeyedStore {
   }
 
   @Override
-  public void eraseSelectedKey(Predicate<String> isKept) {
+  public boolean prepareErasure(byte[] key) {
+    erasedKey = ErasedKey.fromBytes(key, ErasedKey.PLANNED);
+    return writer.isPreparedFor(erasedKey);
+  }
+
+  @Override
+  public void eraseKey(byte[] key, BiPredicate<String, String> isKept) {
+    if (keyGroups.containsGroup(KeyGroups.getKeyGroup(KeyGroups.hashKey(key, 0, key.length)))) {
+      selectKey(key, 0, key.length);
+      removeSelectedState(isKept);
+    }
+    erasedKey = ErasedKey.fromBytes(key, sequence);
+  }
+
+  private void removeSelectedState(BiPredicate<String, String> isKept) {
     for (StateDescriptor state : catalog.listStates()) {
-      if (isKept.test(state.name())) continue;
-      if (state.kind() == Kind.VALUE) selection.removeSlot(state.getId());
+      if (state.kind() == Kind.VALUE && !isKept.test(state.name(), state.valueSchemas().getLast()))
+        selection.removeSlot(state.getId());
       // Clearing a map decodes no entry.
       if (state.kind() == Kind.MAP)
         new StoredMapState<>(scanContext, files, state.getId(), Codecs.LONG, Codecs.LONG)
@@ -335,6 +355,7 @@ public final class TieredStore implements KeyedStore {
     }
     timeMaps.forEach(StoredTimeMapState::removeAllValues);
     timers.deleteAllTimers(selection.getKey(), coldReader);
+    selection.markRowChanged(); // The kept values leave the runs too.
   }
 
   @Override
@@ -504,7 +525,9 @@ public final class TieredStore implements KeyedStore {
             isResident,
             isResident ? keyTable.getRowCount() : 0,
             isResident ? keyTable.getLiveBytes() : 0,
-            new HashMap<>());
+            new HashMap<>(),
+            isSpill ? null : erasedKey);
+    if (!isSpill) erasedKey = null;
   }
 
   @Override

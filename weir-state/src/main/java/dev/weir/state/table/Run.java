@@ -200,6 +200,12 @@ public final class Run {
     return sum;
   }
 
+  /** Returns false only if the tables have no entry of {@code group}, valid in this run or not. */
+  public boolean mayStoreGroup(int group) {
+    return group >= keyGroups.end() - writtenGroupCount
+        && group < keyGroups.start() + writtenGroupCount;
+  }
+
   boolean ownsKey(EntryKey key) {
     long keyHash = key.getLong(treeId == KEY_TREE ? 0 : Long.BYTES);
     return keyGroups.containsGroup(KeyGroups.getKeyGroup(keyHash)) && key.getTime() >= startTime;
