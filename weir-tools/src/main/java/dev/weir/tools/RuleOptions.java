@@ -69,6 +69,18 @@ final class RuleOptions {
           "Every decision that the job was given, on PARTITION:OFFSET or on a range FROM..TO of received_at.")
   private List<String> clockJumpDecisions = new ArrayList<>();
 
+  @Option(
+      names = "--heartbeat-fields",
+      split = ",",
+      paramLabel = "FIELD",
+      description = "As for the job.")
+  private List<String> heartbeatFields = new ArrayList<>();
+
+  ReadingDecoder createDecoder() {
+    return new ReadingDecoder(
+        heartbeatFields.equals(List.of("none")) ? List.of() : heartbeatFields);
+  }
+
   /** Returns a text that is equal on all machines for equal parameters. */
   String describeRules() throws IOException {
     return List.of(
@@ -79,7 +91,8 @@ final class RuleOptions {
             maxClockJump,
             defaultLimitW,
             new TreeMap<>(readLimits()),
-            new TreeSet<>(clockJumpDecisions))
+            new TreeSet<>(clockJumpDecisions),
+            new TreeSet<>(heartbeatFields))
         .toString();
   }
 

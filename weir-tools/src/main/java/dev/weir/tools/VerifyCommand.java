@@ -160,6 +160,7 @@ public final class VerifyCommand implements Callable<Integer> {
         InputReader.openInput(
             locations.input,
             ValueFormat.selectFormat(locations.input, inputFormat),
+            rules.createDecoder(),
             locations.kafkaConfigFile,
             appendedHeaderAction.equals("reject"));
     if (inputReader.countPartitions() == 0)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.tools.io.InputReader;
 import dev.weir.tools.io.Reading;
+import dev.weir.tools.io.ReadingDecoder;
 import dev.weir.tools.io.ValueFormat;
 import dev.weir.tools.load.Schedule;
 import java.io.IOException;
@@ -82,7 +83,11 @@ class GenerateCommandTest {
 
     InputReader input =
         InputReader.openInput(
-            directory.resolve("load").toString(), ValueFormat.PROTOBUF, null, false);
+            directory.resolve("load").toString(),
+            ValueFormat.PROTOBUF,
+            new ReadingDecoder(List.of()),
+            null,
+            false);
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Integer> chosenPartitions = new ArrayList<>();
       input.scanPartition(
@@ -134,7 +139,11 @@ class GenerateCommandTest {
   private List<Reading> readRecords(String name) throws IOException {
     InputReader input =
         InputReader.openInput(
-            directory.resolve(name).toString(), ValueFormat.PROTOBUF, null, false);
+            directory.resolve(name).toString(),
+            ValueFormat.PROTOBUF,
+            new ReadingDecoder(List.of()),
+            null,
+            false);
     List<Reading> readings = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       input.scanPartition(partition, (reading, _) -> readings.add(reading));

@@ -41,7 +41,11 @@ public final class MeterJob implements Job {
     SourceStream<InputRecord> readings =
         pipeline.readSource(
             "readings",
-            Connectors.createSource(arguments, "input", InputRecord.FORMAT, kafkaOptions),
+            Connectors.createSource(
+                arguments,
+                "input",
+                InputRecord.createFormat(parameters.heartbeatFields()),
+                kafkaOptions),
             EventTime.fromClock(InputRecord::receivedAt, parameters.allowedDelay())
                 .withClockConfirmation(parameters.clockConfirmation())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())

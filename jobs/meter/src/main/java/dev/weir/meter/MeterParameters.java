@@ -5,6 +5,8 @@ import dev.weir.api.Durations;
 import dev.weir.api.JobArguments;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The flags that affect the job's results. */
@@ -15,8 +17,10 @@ public record MeterParameters(
     Duration clockConfirmation,
     Duration maxClockJump,
     @Nullable Duration idleTimeout,
-    FeederLimits feederLimits) {
+    FeederLimits feederLimits,
+    List<String> heartbeatFields) {
   private static final String OFF = "off";
+  private static final String NONE = "none";
 
   public static MeterParameters parseArguments(JobArguments arguments) {
     Duration maxClockJump = arguments.getDuration("max-clock-jump", Duration.ofHours(1));
@@ -33,7 +37,14 @@ public record MeterParameters(
         arguments.getAddedParameter("clock-confirmation", "1m", "0s", Durations::parseDuration),
         maxClockJump,
         idleTimeout.equals(OFF) ? null : Durations.parseDuration(idleTimeout),
-        FeederLimits.parseArguments(arguments));
+        FeederLimits.parseArguments(arguments),
+        arguments.getAddedParameter(
+            "heartbeat-fields", NONE, NONE, MeterParameters::parseFieldNames));
+  }
+
+  private static List<String> parseFieldNames(String text) {
+    if (text.equals(NONE)) return List.of();
+    return Stream.of(text.split(",")).map(String::strip).distinct().sorted().toList();
   }
 
   private static String normalizeTimeout(String text) {

@@ -9,7 +9,8 @@ import java.util.TreeMap;
 
 /**
  * Rejects a record that would be a heartbeat, but may be a reading: one with a JSON null in a field
- * of a reading, or with an object or array, which may be an envelope.
+ * of a reading, or with a further field that the user has not declared, which may be a reading's
+ * field under another name, or an envelope.
  */
 final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
   private final InputFormat<InputRecord> format;
@@ -17,20 +18,37 @@ final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
   /** Negative if {@code format} reads only heartbeats. */
   private final int meterIdIndex;
 
-  StrictHeartbeatFormat(InputFormat<InputRecord> format) {
+  /** The names and Protobuf numbers of {@code --heartbeat-fields}. */
+  private final List<String> declaredFields;
+
+  StrictHeartbeatFormat(InputFormat<InputRecord> format, List<String> declaredFields) {
+    this.declaredFields = declaredFields;
     this.format = format;
     meterIdIndex = format.getFieldNames().indexOf("meter_id");
   }
 
   @Override
   public InputRecord decodeFields(FieldValues fields) throws InvalidRecordException {
-    if (fields.hasUnknownStructure() && (meterIdIndex < 0 || !fields.hasString(meterIdIndex))) {
-      throw new InvalidRecordException(
-          "meter_id is absent, and a field holds an object or an array, which may be a reading in an envelope");
-    }
+    if (meterIdIndex < 0 || !fields.hasString(meterIdIndex)) checkFurtherFields(fields);
     InputRecord record = format.decodeFields(fields);
     if (record instanceof Heartbeat heartbeat) checkNoNull(fields, heartbeat);
     return record;
+  }
+
+  private void checkFurtherFields(FieldValues fields) throws InvalidRecordException {
+    String name = fields.findUnknownField(declaredFields).orElse(null);
+    if (name != null) {
+      throw new InvalidRecordException(
+          "meter_id is absent, and the field %.64s is not in --heartbeat-fields, so this may be a reading under other names or in an envelope"
+              .formatted(name.replaceAll("[^\\p{L}\\p{N}\\p{P} ]", "?")));
+    }
+    List<String> names = getFieldNames();
+    for (int index = 0; index < names.size(); index++) {
+      if (!names.get(index).equals("received_at") && fields.isInUnknownStructure(index))
+        throw new InvalidRecordException(
+            "meter_id is absent, and a further field contains %s, so this may be a reading in an envelope"
+                .formatted(names.get(index)));
+    }
   }
 
   private void checkNoNull(FieldValues fields, Heartbeat heartbeat) throws InvalidRecordException {
@@ -55,7 +73,7 @@ final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
   @Override
   public Map<String, InputFormat<InputRecord>> getPermittedFormats() {
     Map<String, InputFormat<InputRecord>> formats = new TreeMap<>(format.getPermittedFormats());
-    formats.replaceAll((_, permitted) -> new StrictHeartbeatFormat(permitted));
+    formats.replaceAll((_, permitted) -> new StrictHeartbeatFormat(permitted, declaredFields));
     return formats;
   }
 }

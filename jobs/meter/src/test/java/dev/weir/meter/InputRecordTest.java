@@ -60,7 +60,8 @@ class InputRecordTest {
   }
 
   private static InputRecord decodeRecord(Long... fields) throws InvalidRecordException {
-    return InputRecord.FORMAT.decodeFields(new IntegerFields(Arrays.asList(fields)));
+    return InputRecord.createFormat(List.of())
+        .decodeFields(new IntegerFields(Arrays.asList(fields)));
   }
 
   private record IntegerFields(List<Long> values) implements FieldValues {

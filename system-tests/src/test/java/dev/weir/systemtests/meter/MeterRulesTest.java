@@ -111,14 +111,41 @@ class MeterRulesTest extends FileJobFixture {
                 heartbeat + ",'payload':{" + reading + "2}}",
                 heartbeat + ",'tags':[]}",
                 heartbeat + ",'meter_id':null,'feeder_id':null}",
-                heartbeat + ",'meter_id':3," + reading + "3}")
+                heartbeat + ",'meter_id':3," + reading + "3}",
+                heartbeat + "}",
+                heartbeat + ",'device':4,'line':1,'interval_start':0,'energy':5}")
             .replace('\'', '"'));
 
     runAndVerifyJob();
 
     assertThat(readValues(RowStream.BILLING)).containsExactly("1 2027-01 5 0 0 1");
     assertThat(readValues(RowStream.REJECTED))
-        .containsExactlyInAnyOrder("0 2 invalid", "0 3 invalid", "0 4 invalid", "0 5 invalid");
+        .containsExactlyInAnyOrder(
+            "0 0 invalid",
+            "0 2 invalid",
+            "0 3 invalid",
+            "0 4 invalid",
+            "0 5 invalid",
+            "0 7 invalid");
+  }
+
+  @Test
+  void acceptsHeartbeatWithDeclaredFieldsUnlessOneIsAnEnvelope() throws Exception {
+    String heartbeat = "{'receivedAt':" + START;
+    writeInputFile(
+        "0.jsonl",
+        String.join(
+                "\n",
+                "\ufeff" + heartbeat + ",'traceId':'a','tags':[{'received_at':1}]}",
+                heartbeat + ",'trace_id':'a','device':1}",
+                heartbeat + ",'tags':[{'meter_id':1}]}",
+                heartbeat + ",'\\ud800\\n':1}")
+            .replace('\'', '"'));
+
+    runAndVerifyJob("--heartbeat-fields=trace_id,tags");
+
+    assertThat(readValues(RowStream.REJECTED))
+        .containsExactlyInAnyOrder("0 1 invalid", "0 2 invalid", "0 3 invalid");
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.weir.api.source;
 
+import dev.weir.api.internal.FieldNames;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The fields of one input record. A getter throws if its field is absent, null or of another type.
@@ -32,6 +34,25 @@ public interface FieldValues {
    */
   default boolean hasUnknownJsonField() {
     return false;
+  }
+
+  /**
+   * Returns the fields that the format does not name: the names of JSON fields and of Avro fields
+   * that are not null, or the numbers of Protobuf fields. CSV has none. It may parse the record
+   * again.
+   */
+  default List<String> listUnknownFields() throws InvalidRecordException {
+    return List.of();
+  }
+
+  /** Returns the first of {@link #listUnknownFields} that matches none of {@code ignoredNames}. */
+  default Optional<String> findUnknownField(List<String> ignoredNames)
+      throws InvalidRecordException {
+    for (String name : listUnknownFields()) {
+      if (FieldNames.forNames(ignoredNames).findIndex(name) == FieldNames.UNKNOWN)
+        return Optional.of(name);
+    }
+    return Optional.empty();
   }
 
   /** Returns whether the field has a value when it is not present, as a Protobuf scalar has. */

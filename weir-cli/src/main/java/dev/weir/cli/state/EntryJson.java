@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.weir.api.codec.ByteArrayInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
@@ -36,10 +35,15 @@ final class EntryJson {
   private final @Nullable Codec<?> keyCodec;
   private final Map<String, StateCodecs> codecsByState;
 
-  /** {@code function} is null if the job's code no longer has it. */
+  /**
+   * {@code function} is null if the job's code no longer has it. A later function of that name may
+   * have other types, so only those of its codecs are used that can read {@code shape}.
+   */
   EntryJson(@Nullable KeyedNode<?, ?, ?> function, JobShape.OperatorShape shape) {
     this.shape = shape;
-    keyCodec = function == null ? null : shape.adaptKeyCodec(function).partitioning().keyCodec();
+    Codec<?> declared =
+        function == null ? null : shape.adaptKeyCodec(function).partitioning().keyCodec();
+    keyCodec = declared != null && declared.canReadKeySchema(shape.keySchema()) ? declared : null;
     codecsByState = function == null ? Map.of() : ImportManifests.listCodecs(function, shape);
   }
 
@@ -78,8 +82,7 @@ final class EntryJson {
                 : value;
         text = new String(StateJson.formatValue(content), UTF_8);
         if (findValueClass(codec) != null
-            && Arrays.equals(
-                parseValue(StateJson.createParser(text), codec), encodeValue(value, codec))) {
+            && Arrays.equals(parseValue(text, codec), encodeValue(value, codec))) {
           json.writeFieldName(name);
           json.writeRawValue(text);
           return;
@@ -94,7 +97,7 @@ final class EntryJson {
 
   /** Throws {@link IllegalArgumentException} or {@link IOException} for an invalid line. */
   StateEntry parseEntry(String line) throws IOException {
-    Map<String, TokenBuffer> fields = splitFields(line);
+    Map<String, String> fields = splitFields(line);
     Long timer = takeField(fields, "timer", Long.class);
     byte[] key = takeBytes(fields, "key", keyCodec);
     StateEntry entry =
@@ -103,8 +106,7 @@ final class EntryJson {
     throw new IllegalArgumentException("the row has the unexpected fields " + fields.keySet());
   }
 
-  private StateEntry takeStateEntry(Map<String, TokenBuffer> fields, byte[] key)
-      throws IOException {
+  private StateEntry takeStateEntry(Map<String, String> fields, byte[] key) throws IOException {
     String name = takeField(fields, "state", String.class);
     JobShape.StateShape state = name == null ? null : findState(name);
     StateCodecs codecs = name == null ? null : codecsByState.get(name);
@@ -117,15 +119,17 @@ final class EntryJson {
     return new StateEntry(name, key, time, mapKey, takeBytes(fields, "value", codecs.valueCodec()));
   }
 
-  private static Map<String, TokenBuffer> splitFields(String line) throws IOException {
-    Map<String, TokenBuffer> fields = new HashMap<>();
+  /** Returns each field's text, so that one parser reads it here and in {@link #writeField}. */
+  private static Map<String, String> splitFields(String line) throws IOException {
+    Map<String, String> fields = new HashMap<>();
     try (JsonParser parser = StateJson.createParser(line)) {
       if (parser.nextToken() != JsonToken.START_OBJECT)
         throw new IllegalArgumentException("the row is no JSON object");
       for (String name; (name = parser.nextFieldName()) != null; ) {
         parser.nextToken();
-        TokenBuffer value = new TokenBuffer(parser);
-        value.copyCurrentStructure(parser);
+        int start = (int) parser.currentTokenLocation().getCharOffset();
+        parser.skipChildren().finishToken();
+        String value = line.substring(start, (int) parser.currentLocation().getCharOffset());
         if (fields.put(name, value) != null)
           throw new IllegalArgumentException(name + " is repeated");
       }
@@ -135,23 +139,26 @@ final class EntryJson {
     return fields;
   }
 
-  private static <T> @Nullable T takeField(
-      Map<String, TokenBuffer> fields, String name, Class<T> type) throws IOException {
-    TokenBuffer value = fields.remove(name);
-    return value == null ? null : StateJson.readValue(value.asParser(), type);
+  private static <T> @Nullable T takeField(Map<String, String> fields, String name, Class<T> type)
+      throws IOException {
+    String value = fields.remove(name);
+    if (value == null) return null;
+    try (JsonParser parser = StateJson.createParser(value)) {
+      return StateJson.readValue(parser, type);
+    }
   }
 
-  private static byte[] takeBytes(
-      Map<String, TokenBuffer> fields, String name, @Nullable Codec<?> codec) throws IOException {
+  private static byte[] takeBytes(Map<String, String> fields, String name, @Nullable Codec<?> codec)
+      throws IOException {
     byte[] bytes = takeField(fields, name + "_base64", byte[].class);
     if (bytes != null) {
       fields.remove(name + "_text");
       if (codec != null) checkEncoding(name, bytes, codec);
       return bytes;
     }
-    TokenBuffer value = fields.remove(name);
+    String value = fields.remove(name);
     if (value == null || codec == null) throw new IllegalArgumentException(name + " is absent");
-    return parseValue(value.asParser(), codec);
+    return parseValue(value, codec);
   }
 
   private static void checkEncoding(String name, byte[] bytes, Codec<?> codec) {
@@ -166,8 +173,8 @@ final class EntryJson {
   }
 
   @SuppressWarnings("unchecked") // The class is that of the codec.
-  private static <T> byte[] parseValue(JsonParser parser, Codec<T> codec) throws IOException {
-    try (parser) {
+  private static <T> byte[] parseValue(String text, Codec<T> codec) throws IOException {
+    try (JsonParser parser = StateJson.createParser(text)) {
       Class<?> type = findValueClass(codec);
       if (type == null)
         throw new IllegalArgumentException(

@@ -27,6 +27,8 @@ class EntryJsonTest {
 
   record Point(int x) {}
 
+  record Ratio(float value) {}
+
   record PointMap(Map<Point, Long> countsByPoint) {}
 
   private static final Codec<Long> OWN_CODEC =
@@ -58,6 +60,26 @@ class EntryJsonTest {
   }
 
   @Test
+  void keepsFloatThatRoundsDifferentlyThroughDouble() throws IOException {
+    assertThat(checkRoundTrip(new Ratio(7.038531E-26f), Codecs.forRecord(Ratio.class)))
+        .contains("7.038531E-26")
+        .doesNotContain("base64");
+  }
+
+  @Test
+  void writesStoredBytesIfLaterCodeHasOtherTypes() throws IOException {
+    Codec<Point> savedCodec = Codecs.forRecord(Point.class);
+    EntryJson json = createJson(Codecs.forRecord(Ratio.class), savedCodec.getSchema(), "long");
+    StateEntry entry =
+        new StateEntry(
+            "s", encodeValue(1L, Codecs.LONG), null, null, encodeValue(new Point(1), savedCodec));
+
+    assertThat(writeRow(entry, json))
+        .contains("key_base64", "value_base64")
+        .doesNotContain("_text");
+  }
+
+  @Test
   void refusesRowsThatTheJobCouldNotRead() {
     for (String fields :
         List.of(
@@ -78,17 +100,25 @@ class EntryJsonTest {
   private static <T> String checkRoundTrip(T value, Codec<T> codec) throws IOException {
     StateEntry entry =
         new StateEntry("s", encodeValue("k", Codecs.STRING), null, null, encodeValue(value, codec));
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (JsonGenerator generator = StateJson.createGenerator(output)) {
-      createJson(codec).writeEntry(entry, generator);
-    }
-    String row = output.toString(UTF_8);
+    String row = writeRow(entry, createJson(codec));
     assertThat(row).hasLineCount(1);
     assertThat(createJson(codec).parseEntry(row)).usingRecursiveComparison().isEqualTo(entry);
     return row;
   }
 
+  private static String writeRow(StateEntry entry, EntryJson json) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonGenerator generator = StateJson.createGenerator(output)) {
+      json.writeEntry(entry, generator);
+    }
+    return output.toString(UTF_8);
+  }
+
   private static EntryJson createJson(Codec<?> codec) {
+    return createJson(codec, codec.getSchema(), "string");
+  }
+
+  private static EntryJson createJson(Codec<?> codec, String savedSchema, String savedKeySchema) {
     KeyedNode<String, String, String> function =
         new KeyedNode<>(
             "function",
@@ -102,8 +132,8 @@ class EntryJsonTest {
     return new EntryJson(
         function,
         new JobShape.OperatorShape(
-            "string",
-            Map.of("s", new JobShape.StateShape("value", codec.getSchema(), null)),
+            savedKeySchema,
+            Map.of("s", new JobShape.StateShape("value", savedSchema, null)),
             Map.of()));
   }
 

@@ -12,6 +12,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -38,6 +39,9 @@ final class AvroFields implements FieldValues {
 
   /** The fields whose names the writer's other fields contain. */
   private final BitSet nestedIndexes = new BitSet(0);
+
+  /** The writer's fields that are neither read nor null. */
+  private final List<String> unknownNames = new ArrayList<>();
 
   /** The type in which each field was written, or null if it is absent. */
   private final @Nullable Schema[] schemas;
@@ -72,7 +76,17 @@ final class AvroFields implements FieldValues {
     nestedIndexes.or(indexes);
   }
 
+  void addUnknownField(String name) {
+    unknownNames.add(name);
+  }
+
+  @Override
+  public List<String> listUnknownFields() {
+    return List.copyOf(unknownNames);
+  }
+
   void clearFields() {
+    unknownNames.clear();
     nestedIndexes.clear();
     Arrays.fill(schemas, null);
     Arrays.fill(contents, NO_BYTES);

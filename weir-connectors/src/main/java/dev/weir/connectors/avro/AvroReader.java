@@ -153,8 +153,9 @@ final class AvroReader {
     for (Schema.Field field : record.getFields()) {
       Schema schema = readBranch(field.schema());
       readValue(field.schema(), schema, fields, binding.getIndex(field));
-      if (schema.getType() != Schema.Type.NULL)
-        fields.addNestedIndexes(binding.getNestedIndexes(field));
+      if (schema.getType() == Schema.Type.NULL || binding.getIndex(field) != NOT_READ) continue;
+      fields.addUnknownField(field.name());
+      fields.addNestedIndexes(binding.getNestedIndexes(field));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.weir.api.source.ProtobufSchema.Field;
 import dev.weir.connectors.text.RecordDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -103,6 +104,20 @@ final class ProtobufFields implements FieldValues {
           }
         };
     isOnWire[index] = true;
+  }
+
+  @Override
+  public List<String> listUnknownFields() throws InvalidRecordException {
+    List<String> numbers = new ArrayList<>();
+    ProtobufReader reader = new ProtobufReader(message, messageStart, messageEnd);
+    while (reader.getPosition() < messageEnd) {
+      int tag = reader.readTag();
+      if (Arrays.stream(tags).noneMatch(known -> known == tag)
+          && Arrays.stream(repeatedIndexes).noneMatch(index -> getDelimitedTag(index) == tag))
+        numbers.add(Integer.toString(tag >>> 3));
+      reader.skipField(tag);
+    }
+    return numbers;
   }
 
   int[] listIntegerIndexes() {

@@ -134,7 +134,9 @@ final class CsvFile<T> extends TextFile<T> {
         checkMalformedLine(lines, scanner);
         throw exception;
       }
-      if (applyHeader(cells, lines, /* isSaved= */ false)) continue;
+      boolean hasName = names.countFields(cells) > 0;
+      if (hasName && applyHeader(cells, lines, /* isSaved= */ false)) continue;
+      if (hasName || names.getFieldCount() == 1) checkHeaderSuffix(cells, lines);
       try {
         return checkRecord(
             decoder.decodeCells(
@@ -261,6 +263,18 @@ final class CsvFile<T> extends TextFile<T> {
       throw createAppendedHeaderException(
           String.join(String.valueOf(header.separator()), cells), lines.getLinePosition());
     }
+  }
+
+  /** A header that is appended to a single cell, such as a footer, may leave a valid record. */
+  private void checkHeaderSuffix(List<String> cells, LineReader lines) {
+    if (rejectsAppendedHeaders || !names.endsWithHeader(cells)) return;
+    // A name that is appended to a quoted cell stays outside it, unless it has quotes of its own.
+    if (lines.getLineText().strip().startsWith("\"") && !cells.getFirst().contains("\"")) return;
+    throw new ConfigurationException(
+        ("%s: the line %s at byte %d ends with the column names, so a second CSV header may have been appended to it, and the columns below it are unknown."
+                + " If so, save each export as a file of its own, and start a new job. If the line is data, resume with --on-appended-header reject.")
+            .formatted(
+                fileName, TextFields.quoteText(lines.getLineText()), lines.getLinePosition()));
   }
 
   /** Returns whether {@link #applyHeader} will take {@code line} for a header. */

@@ -51,6 +51,25 @@ record CsvNames(FieldNames fields, List<String> columnNames) {
             || 2 * countColumnNames(cells) >= getColumnCount());
   }
 
+  /**
+   * Returns whether {@code cells} are a header with further text before its first name. With one
+   * field, the other names must be those of the first header.
+   */
+  boolean endsWithHeader(List<String> cells) {
+    if (cells.size() != getColumnCount() || cells.size() == 1) return false;
+    String firstCell = FieldNames.normalizeName(cells.getFirst().replace("\"", "").strip());
+    List<String> otherCells = cells.subList(1, cells.size());
+    if (otherCells.stream().allMatch(String::isBlank)) return false;
+    Set<String> missingNames = collectNames(fields.getNames());
+    missingNames.removeAll(collectNames(otherCells));
+    if (missingNames.size() > 1 || !missingNames.stream().allMatch(firstCell::endsWith))
+      return false;
+    if (getFieldCount() > 1) return true;
+    Set<String> missingColumns = collectNames(columnNames);
+    missingColumns.removeAll(collectNames(otherCells));
+    return missingColumns.size() == 1 && missingColumns.stream().allMatch(firstCell::endsWith);
+  }
+
   /** Returns whether a field's name occurs in one of {@code cells}, also within a word. */
   boolean containsFieldName(List<String> cells) {
     Set<String> names = collectNames(fields.getNames());

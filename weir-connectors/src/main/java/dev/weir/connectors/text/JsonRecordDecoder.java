@@ -8,6 +8,10 @@ import dev.weir.api.internal.FieldNames;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a record that is exactly one JSON object. Unknown fields are ignored; a known field may
@@ -22,10 +26,16 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
   private final TextFields fields;
   private final FlatJsonScanner flatScanner;
 
+  /** The current record, if it has an unknown field. */
+  private byte @Nullable [] recordBytes;
+
+  private int recordOffset;
+  private int recordLength;
+
   public JsonRecordDecoder(InputFormat<T> format) {
     this.format = format;
     names = FieldNames.forNames(format.getFieldNames());
-    fields = new TextFields(format.getFieldNames());
+    fields = new TextFields(format.getFieldNames(), this::listUnknownFields);
     flatScanner = new FlatJsonScanner(names, fields);
   }
 
@@ -37,10 +47,33 @@ public final class JsonRecordDecoder<T> implements RecordDecoder<T> {
     try {
       if (!flatScanner.scanRecord(bytes, offset, offset + length))
         parseRecord(bytes, offset, length);
+      if (fields.hasUnknownJsonField()) {
+        recordBytes = bytes;
+        recordOffset = offset;
+        recordLength = length;
+      }
       return RecordDecoder.decodeFields(format, fields);
     } finally {
+      recordBytes = null;
       fields.releaseTexts();
     }
+  }
+
+  private List<String> listUnknownFields() {
+    List<String> unknownNames = new ArrayList<>();
+    try (JsonParser parser =
+        JsonText.FACTORY.createParser(
+            Objects.requireNonNull(recordBytes), recordOffset, recordLength)) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (names.findIndex(name) == FieldNames.UNKNOWN) unknownNames.add(name);
+        parser.nextToken();
+        parser.skipChildren();
+      }
+    } catch (IOException exception) {
+      throw new IllegalStateException("A parsed JSON record is malformed", exception);
+    }
+    return unknownNames;
   }
 
   /** Returns whether {@code line} is one whole JSON object, whatever its fields. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,15 @@ final class TextFields implements FieldValues {
   /** The fields whose names {@code unknownStructures} contain, or null until a format asks. */
   private @Nullable BitSet nestedIndexes;
 
+  /** Finds the unknown fields of the current record, which few formats ask for. */
+  private final Supplier<List<String>> unknownFieldLister;
+
   TextFields(List<String> names) {
+    this(names, List::of);
+  }
+
+  TextFields(List<String> names, Supplier<List<String>> unknownFieldLister) {
+    this.unknownFieldLister = unknownFieldLister;
     this.names = names;
     kinds = new Kind[names.size()];
     integers = new long[names.size()];
@@ -89,6 +98,11 @@ final class TextFields implements FieldValues {
   @Override
   public boolean hasUnknownJsonField() {
     return hasUnknownJsonField;
+  }
+
+  @Override
+  public List<String> listUnknownFields() {
+    return hasUnknownJsonField ? unknownFieldLister.get() : List.of();
   }
 
   void recordUnknownStructure(CharSequence text) {

@@ -215,9 +215,20 @@ class FileMisreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"devalue", "net value", "12\" value", "a \"value\"", "\"a\"\"value\""})
-  void readsValidRecordWhoseFirstCellEndsWithAnotherName(String cell) throws IOException {
-    assertThat(readRecords(Entry.class, "a.csv", "key,value\n" + cell + ",key\n")).hasSize(1);
+  @ValueSource(strings = {"devalue", "net value", "12\" value", "a \"value\"", "\"a\"\"value\"", "(0 rows)value"})
+  void haltsAtRecordThatEndsWithTheColumnNamesUnlessDeclaredData(String cell) throws IOException {
+    assertHaltUnlessDeclaredData("key,value\n" + cell + ",key\n");
+  }
+
+  private void assertHaltUnlessDeclaredData(String content) throws IOException {
+    assertThatThrownBy(() -> readRecords(Entry.class, "a.csv", content))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("If the line is data, resume with --on-appended-header reject");
+    assertThat(
+            readRecords(
+                new FileSource<>(
+                    directory.resolve("a.csv"), InputFormat.forRecord(Entry.class), /* rejectsAppendedHeaders= */ true)))
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -282,8 +293,9 @@ class FileMisreadTest {
 
   @Test
   void readsCellThatEndsWithItsColumnName() throws IOException {
-    assertThat(readRecords(Entry.class, "a.csv", "key,value\nmonkey,value\n"))
-        .containsExactly(new Entry("monkey", "value"));
+    assertHaltUnlessDeclaredData("key,value\nmonkey,value\n");
+    assertThat(readRecords(Entry.class, "c.csv", "key,value\nmonkey,banana\n"))
+        .containsExactly(new Entry("monkey", "banana"));
     assertThat(readRecords(Text.class, "b.csv", "text,\ncontext,\n12\" text,\n")).hasSize(2);
   }
 
@@ -491,9 +503,12 @@ class FileMisreadTest {
 
   private <T extends Record> List<T> readRecords(Class<T> type, String fileName, String content)
       throws IOException {
-    Source<T> source =
+    return readRecords(
         new FileSource<>(
-            writeFile(directory.resolve(fileName), content), InputFormat.forRecord(type));
+            writeFile(directory.resolve(fileName), content), InputFormat.forRecord(type)));
+  }
+
+  private static <T> List<T> readRecords(Source<T> source) throws IOException {
     List<T> records = new ArrayList<>();
     try (SourceReader<T> reader =
         source.openReader(source.discoverPartitions(List.of()), () -> {})) {

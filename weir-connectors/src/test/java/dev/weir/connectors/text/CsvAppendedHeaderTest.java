@@ -59,8 +59,8 @@ class CsvAppendedHeaderTest {
       ByteArrayOutputStream content = new ByteArrayOutputStream();
       content.write(first, 0, length);
       String prefix = content.toString(UTF_8);
-      // Two whole names of three fields still show the header.
-      if (fieldCount < 3 && leavesHeaderCellCount(prefix)) continue;
+      // One name, at the end of a word, is all that such a header shares with the first one.
+      if (fieldCount == 1 && isRenamed && leavesHeaderCellCount(prefix)) continue;
       content.write(second.text().getBytes(UTF_8));
       List<String> records = new ArrayList<>();
       try {
@@ -172,8 +172,8 @@ class CsvAppendedHeaderTest {
   }
 
   /**
-   * Returns whether a header that is appended to {@code prefix} adds no cell to its line, which
-   * docs/guarantees.md assumes not to happen. The exports follow RFC 4180, so quotes alternate.
+   * Returns whether a header that is appended to {@code prefix} adds no cell to its line. The
+   * exports follow RFC 4180, so quotes alternate.
    */
   private static boolean leavesHeaderCellCount(String prefix) {
     String unquotedText = prefix.replaceAll("\"[^\"]*\"", "Q");

@@ -11,16 +11,18 @@ import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
 
 /** JSON Lines and CSV files, plain or compressed with gzip, one for each partition. */
-record FileInput(List<Path> files, boolean rejectsAppendedHeaders) implements InputReader {
+record FileInput(List<Path> files, ReadingDecoder decoder, boolean rejectsAppendedHeaders)
+    implements InputReader {
   private static final Pattern CSV_NAME = Pattern.compile("(?is).*\\.[ct]sv(\\.gz)?");
   private static final Pattern JSON_NAME = Pattern.compile("(?is).*\\.(jsonl?|ndjson)(\\.gz)?");
 
   /** Opens one file, or the files under a directory in the order of their paths as strings. */
-  static FileInput openPath(Path path, boolean rejectsAppendedHeaders) throws IOException {
+  static FileInput openPath(Path path, ReadingDecoder decoder, boolean rejectsAppendedHeaders)
+      throws IOException {
     List<Path> files = new ArrayList<>();
     collectFiles(path, files);
     files.sort(Comparator.comparing(Path::toString));
-    return new FileInput(files, rejectsAppendedHeaders);
+    return new FileInput(files, decoder, rejectsAppendedHeaders);
   }
 
   @Override
@@ -43,9 +45,7 @@ record FileInput(List<Path> files, boolean rejectsAppendedHeaders) implements In
           file,
           line ->
               action.accept(
-                  LineFiles.exceedsRecordLimit(line)
-                      ? Reading.MALFORMED
-                      : ReadingDecoder.decodeJson(line),
+                  LineFiles.exceedsRecordLimit(line) ? Reading.MALFORMED : decoder.decodeJson(line),
                   offset[0]++));
     }
     return offset[0];

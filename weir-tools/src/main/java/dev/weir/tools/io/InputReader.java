@@ -30,17 +30,20 @@ public interface InputReader {
   static InputReader openInput(
       String location,
       ValueFormat valueFormat,
+      ReadingDecoder decoder,
       @Nullable Path kafkaConfigFile,
       boolean rejectsAppendedHeaders)
       throws IOException {
     if (KafkaLocation.isKafkaLocation(location)) {
-      return new TopicInput(KafkaLocation.parseLocation(location, kafkaConfigFile), valueFormat);
+      return new TopicInput(
+          KafkaLocation.parseLocation(location, kafkaConfigFile), valueFormat, decoder);
     }
-    return FileInput.openPath(Path.of(location), rejectsAppendedHeaders);
+    return FileInput.openPath(Path.of(location), decoder, rejectsAppendedHeaders);
   }
 
   /** A Kafka topic. */
-  record TopicInput(KafkaLocation topic, ValueFormat valueFormat) implements InputReader {
+  record TopicInput(KafkaLocation topic, ValueFormat valueFormat, ReadingDecoder decoder)
+      implements InputReader {
     @Override
     public int countPartitions() {
       return topic.countPartitions();
@@ -60,7 +63,8 @@ public interface InputReader {
           record -> {
             Header header = record.headers().lastHeader("__value_schema_id");
             action.accept(
-                valueFormat.decodeValue(record.value(), header == null ? null : header.value()),
+                valueFormat.decodeValue(
+                    decoder, record.value(), header == null ? null : header.value()),
                 record.offset());
           });
     }

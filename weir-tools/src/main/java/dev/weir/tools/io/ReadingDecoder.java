@@ -36,16 +36,23 @@ public final class ReadingDecoder {
   /** A floating-point number of this magnitude may have lost digits. */
   private static final long INEXACT_MAGNITUDE = 1L << 53;
 
-  private ReadingDecoder() {}
+  private final FieldNames heartbeatFields;
 
-  static Reading decodeProtobuf(byte[] bytes) {
+  /** {@code heartbeatFields} are the names or Protobuf numbers that a heartbeat may also have. */
+  public ReadingDecoder(List<String> heartbeatFields) {
+    this.heartbeatFields = new FieldNames(heartbeatFields);
+  }
+
+  Reading decodeProtobuf(byte[] bytes) {
     long[] values = createAbsentValues();
+    boolean mayBeHeartbeat = true;
     try {
       CodedInputStream input = CodedInputStream.newInstance(bytes);
       for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
         int fieldNumber = WireFormat.getTagFieldNumber(tag);
         if (fieldNumber > 5 || WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_VARINT) {
           if (!input.skipField(tag)) return Reading.MALFORMED;
+          mayBeHeartbeat &= heartbeatFields.findIndex(Integer.toString(fieldNumber)) >= 0;
         } else if (fieldNumber == 5) {
           values[4] = markPresent(input.readSInt64());
         } else {
@@ -56,10 +63,12 @@ public final class ReadingDecoder {
     } catch (IOException _) {
       return Reading.MALFORMED;
     }
-    return createReading(values);
+    return mayBeHeartbeat || values[0] != Reading.ABSENT
+        ? createReading(values)
+        : Reading.MALFORMED;
   }
 
-  static Reading decodeJson(byte[] bytes) {
+  Reading decodeJson(byte[] bytes) {
     if (bytes.length > LineFiles.MAX_RECORD_BYTES) return Reading.MALFORMED;
     try {
       return decodeJson(
@@ -69,18 +78,18 @@ public final class ReadingDecoder {
     }
   }
 
-  static Reading decodeJson(String text) {
+  Reading decodeJson(String text) {
     if (LineFiles.hasMalformedBytes(text)) return Reading.MALFORMED;
     long[] values = createAbsentValues();
-    boolean hasStructure = false;
+    boolean mayBeHeartbeat = true;
     try (JsonParser parser = JSON.createParser(LineFiles.removeByteOrderMark(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) return Reading.MALFORMED;
       while (parser.nextToken() == JsonToken.FIELD_NAME) {
         int index = FIELD_NAMES.findIndex(parser.currentName());
         JsonToken token = parser.nextToken();
         if (index < 0) {
-          hasStructure |= token.isStructStart();
-          parser.skipChildren();
+          mayBeHeartbeat &= heartbeatFields.findIndex(parser.currentName()) >= 0;
+          mayBeHeartbeat &= !containsReadingField(parser);
         } else if (values[index] != Reading.ABSENT) {
           return Reading.MALFORMED;
         } else {
@@ -93,12 +102,27 @@ public final class ReadingDecoder {
                   });
         }
       }
-      // Without a meter_id it is a heartbeat at most, and an envelope is none.
-      if (hasStructure && values[0] == Reading.ABSENT) return Reading.MALFORMED;
+      // Without a meter_id it is a heartbeat at most.
+      if (!mayBeHeartbeat && values[0] == Reading.ABSENT) return Reading.MALFORMED;
       return parser.nextToken() == null ? createReading(values) : Reading.MALFORMED;
     } catch (IOException | NumberFormatException _) {
       return Reading.MALFORMED;
     }
+  }
+
+  /** Skips the current value. */
+  private static boolean containsReadingField(JsonParser parser) throws IOException {
+    boolean isFound = false;
+    for (int depth = parser.currentToken().isStructStart() ? 1 : 0; depth > 0; ) {
+      JsonToken token = parser.nextToken();
+      if (token.isStructStart()) depth++;
+      else if (token.isStructEnd()) depth--;
+      else if (token == JsonToken.FIELD_NAME) {
+        int index = FIELD_NAMES.findIndex(parser.currentName());
+        isFound |= index >= 0 && !Reading.FIELD_NAMES.get(index).equals("received_at");
+      }
+    }
+    return isFound;
   }
 
   /** Decodes cells that are in the order of {@link Reading#FIELD_NAMES}, or are missing. */

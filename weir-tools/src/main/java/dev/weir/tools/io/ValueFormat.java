@@ -44,25 +44,28 @@ public enum ValueFormat {
     };
   }
 
-  Reading decodeValue(byte @Nullable [] value) {
+  Reading decodeValue(ReadingDecoder decoder, byte @Nullable [] value) {
     if (value == null) return Reading.MALFORMED;
     return switch (this) {
-      case PROTOBUF -> ReadingDecoder.decodeProtobuf(value);
-      case JSON -> ReadingDecoder.decodeJson(value);
-      case CONFLUENT_PROTOBUF -> PROTOBUF.decodeValue(removeMessageIndexes(removePrefix(value)));
-      case CONFLUENT_JSON -> JSON.decodeValue(removePrefix(value));
+      case PROTOBUF -> decoder.decodeProtobuf(value);
+      case JSON -> decoder.decodeJson(value);
+      case CONFLUENT_PROTOBUF ->
+          PROTOBUF.decodeValue(decoder, removeMessageIndexes(removePrefix(value)));
+      case CONFLUENT_JSON -> JSON.decodeValue(decoder, removePrefix(value));
     };
   }
 
   /** {@code schemaHeader} is the value of the header {@code __value_schema_id}, if there is one. */
-  Reading decodeValue(byte @Nullable [] value, byte @Nullable [] schemaHeader) {
-    if (schemaHeader == null) return decodeValue(value);
+  Reading decodeValue(
+      ReadingDecoder decoder, byte @Nullable [] value, byte @Nullable [] schemaHeader) {
+    if (schemaHeader == null) return decodeValue(decoder, value);
     return switch (this) {
-      case PROTOBUF, JSON -> decodeValue(value);
+      case PROTOBUF, JSON -> decodeValue(decoder, value);
       case CONFLUENT_PROTOBUF ->
           PROTOBUF.decodeValue(
-              removeMessageIndexes(removeHeaderId(schemaHeader)) == null ? null : value);
-      case CONFLUENT_JSON -> JSON.decodeValue(removeHeaderId(schemaHeader) == null ? null : value);
+              decoder, removeMessageIndexes(removeHeaderId(schemaHeader)) == null ? null : value);
+      case CONFLUENT_JSON ->
+          JSON.decodeValue(decoder, removeHeaderId(schemaHeader) == null ? null : value);
     };
   }
 

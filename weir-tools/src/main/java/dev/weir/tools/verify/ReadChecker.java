@@ -187,7 +187,7 @@ public final class ReadChecker {
       if (entry.checkpoint() <= answer.checkpoint()) expected.put(key, entry.row());
       else if (stream == RowStream.BILLING && keepsOnlyLatestBilling) actual.remove(key);
     }
-    if (answer.isTruncated())
+    if (answer.isTruncated() && stream == RowStream.USAGE)
       expected = expected.tailMap(actual.isEmpty() ? Long.MAX_VALUE : actual.firstKey());
     if (listHashes(actual).equals(listHashes(expected))) return;
     throw new VerificationException(

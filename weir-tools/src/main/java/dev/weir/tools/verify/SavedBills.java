@@ -10,10 +10,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -42,8 +41,7 @@ final class SavedBills {
 
   private final List<Scan> scans = new ArrayList<>();
 
-  /** The history's periods, each with whether the state must still hold its bills. */
-  private final Map<Long, Boolean> retentionByPeriod = new TreeMap<>();
+  private final Set<Long> historyPeriods = new TreeSet<>();
 
   /** The sorted hashes of the key and checkpoint of each billing row in those commits. */
   private long[] rowHashes = {};
@@ -58,10 +56,7 @@ final class SavedBills {
     }
     for (int round = 0; history != null && round < history.roundCount(); round++) {
       long timestamp = history.schedule().computeTimestamp(round);
-      retentionByPeriod.put(
-          rules.computeTariff(timestamp).period(),
-          round == history.roundCount() - 1
-              || timestamp + rules.retention().toMillis() > initialState.computeWatermark());
+      historyPeriods.add(rules.computeTariff(timestamp).period());
     }
   }
 
@@ -138,9 +133,7 @@ final class SavedBills {
       if (hasRow(bill, index)) return index;
     }
     boolean isDue =
-        scan.firstIndex() == 0
-            && scan.isExhaustive()
-            && retentionByPeriod.getOrDefault(bill.period, false);
+        scan.firstIndex() == 0 && scan.isExhaustive() && historyPeriods.contains(bill.period);
     return isDue ? scan.lastIndex() : NO_COMMIT;
   }
 
@@ -151,7 +144,7 @@ final class SavedBills {
   void emitInitialBills(int sliceIndex, int sliceCount, RowCollector collector) {
     if (history == null || scans.isEmpty()) return;
     for (int meter = sliceIndex; meter < history.fleet().meterCount(); meter += sliceCount) {
-      for (long period : retentionByPeriod.keySet()) {
+      for (long period : historyPeriods) {
         Totals.Bill bill = initialState.createBill(history.fleet().computeMeterId(meter), period);
         for (Scan scan : scans) {
           int commitIndex = findInitialCommit(bill, scan);

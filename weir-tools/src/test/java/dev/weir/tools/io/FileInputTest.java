@@ -222,7 +222,11 @@ class FileInputTest {
     writeFile("b.jsonl", "\n\uFEFF{\"meter_id\":3}");
 
     assertThat(readMeterIds()).containsExactly(List.of(1L, 2L, INVALID), List.of(3L));
-    assertThat(ValueFormat.JSON.decodeValue("\uFEFF{\"meter_id\":4}".getBytes(UTF_8)).meterId())
+    assertThat(
+            ValueFormat.JSON
+                .decodeValue(
+                    new ReadingDecoder(List.of()), "\uFEFF{\"meter_id\":4}".getBytes(UTF_8))
+                .meterId())
         .isEqualTo(4);
   }
 
@@ -230,8 +234,14 @@ class FileInputTest {
   void invalidatesJsonValueAboveRecordLimit() {
     String value = "{\"meter_id\":4}" + " ".repeat((1 << 20) - 14);
 
-    assertThat(ValueFormat.JSON.decodeValue(value.getBytes(UTF_8)).meterId()).isEqualTo(4);
-    assertThat(ValueFormat.JSON.decodeValue((value + " ").getBytes(UTF_8)))
+    assertThat(
+            ValueFormat.JSON
+                .decodeValue(new ReadingDecoder(List.of()), value.getBytes(UTF_8))
+                .meterId())
+        .isEqualTo(4);
+    assertThat(
+            ValueFormat.JSON.decodeValue(
+                new ReadingDecoder(List.of()), (value + " ").getBytes(UTF_8)))
         .isSameAs(Reading.MALFORMED);
   }
 
@@ -242,7 +252,8 @@ class FileInputTest {
     writeFile("b.jsonl", "{\"meter_id\":2,\"site\":\"\uFFFD\uD83F\uDFFF\"}");
 
     assertThat(readMeterIds()).containsExactly(List.of(INVALID), List.of(2L));
-    assertThat(ValueFormat.JSON.decodeValue(latin1)).isEqualTo(Reading.MALFORMED);
+    assertThat(ValueFormat.JSON.decodeValue(new ReadingDecoder(List.of()), latin1))
+        .isEqualTo(Reading.MALFORMED);
   }
 
   @Test
@@ -261,7 +272,11 @@ class FileInputTest {
   private List<List<Long>> readMeterIds(boolean rejectsAppendedHeaders) throws IOException {
     InputReader input =
         InputReader.openInput(
-            directory.toString(), ValueFormat.PROTOBUF, null, rejectsAppendedHeaders);
+            directory.toString(),
+            ValueFormat.PROTOBUF,
+            new ReadingDecoder(List.of()),
+            null,
+            rejectsAppendedHeaders);
     List<List<Long>> partitions = new ArrayList<>();
     for (int partition = 0; partition < input.countPartitions(); partition++) {
       List<Long> meterIds = new ArrayList<>();

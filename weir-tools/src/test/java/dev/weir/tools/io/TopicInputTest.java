@@ -37,7 +37,9 @@ class TopicInputTest {
             .all()
             .get();
       }
-      InputReader input = InputReader.openInput(location, ValueFormat.PROTOBUF, null, false);
+      InputReader input =
+          InputReader.openInput(
+              location, ValueFormat.PROTOBUF, new ReadingDecoder(List.of()), null, false);
       List<Long> offsets = new ArrayList<>();
 
       assertThatThrownBy(() -> input.scanPartition(0, 0, (_, offset) -> offsets.add(offset)))

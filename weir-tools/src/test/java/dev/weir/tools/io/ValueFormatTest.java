@@ -3,6 +3,7 @@ package dev.weir.tools.io;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ValueFormatTest {
@@ -17,6 +18,7 @@ class ValueFormatTest {
   }
 
   private static Reading decodeProtobuf(byte[] value, String headerHex) {
-    return ValueFormat.CONFLUENT_PROTOBUF.decodeValue(value, HexFormat.of().parseHex(headerHex));
+    return ValueFormat.CONFLUENT_PROTOBUF.decodeValue(
+        new ReadingDecoder(List.of()), value, HexFormat.of().parseHex(headerHex));
   }
 }
