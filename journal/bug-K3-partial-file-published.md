@@ -14,4 +14,4 @@ Found by the review of the file input, and reproduced by the independent test of
 
 **Cost.** A scan of `/proc` at the first start, only if a file is unterminated.
 
-**Test.** `FileMisreadTest.refusesUnterminatedLineOnlyWhileFileIsBeingWritten`. An invisible writer is now an assumption in `docs/guarantees.md`.
+**Test.** `FileMisreadTest.refusesUnterminatedLineOnlyWhileFileIsBeingWritten`. An invisible writer stays a known issue, with the expected failure `files/unseen-writer-completes-line`: the file `…,24` of a finished writer and that of a paused one are equal byte for byte and in every attribute, so any rule treats them alike, and refusing both refuses ordinary files.

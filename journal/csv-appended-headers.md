@@ -24,9 +24,9 @@ The flag is a setting, because a halted job must be able to change it, and it al
 ## Cost
 
 `Smith,David,dsmith` and `1,"Smith, Bob" Jr,ID` now halt a job with a field `id` until the flag is set.
-Some joins that the scores caught are now assumed not to occur, because they leave a valid record: `(0 rows)value,key` below `key,value`, for two strings.
+A join that leaves a valid record, such as `(0 rows)value,key` below `key,value`, needs [a second rule](bug-csv-header-after-footer.md).
 
 A `.tsv` file of one column had the comma as its separator, because its header shows none. It now has the tab.
 
-**Tests.** `CsvAppendedHeaderTest` truncates generated exports at every byte and appends another. It skips a join by the truncated text alone: if that adds no cell, and the job has fewer than three fields.
+**Tests.** `CsvAppendedHeaderTest` truncates generated exports at every byte and appends another. It skips a join by the truncated text alone: if that adds no cell, the job has one field, and the second export renames a column.
 `FileMisreadTest` has the lines that were found, and `FileInputTest` the verifier's rule.

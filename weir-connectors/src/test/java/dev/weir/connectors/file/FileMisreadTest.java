@@ -215,7 +215,15 @@ class FileMisreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"devalue", "net value", "12\" value", "a \"value\"", "\"a\"\"value\"", "(0 rows)value"})
+  @ValueSource(
+      strings = {
+        "devalue",
+        "net value",
+        "12\" value",
+        "a \"value\"",
+        "\"a\"\"value\"",
+        "(0 rows)value"
+      })
   void haltsAtRecordThatEndsWithTheColumnNamesUnlessDeclaredData(String cell) throws IOException {
     assertHaltUnlessDeclaredData("key,value\n" + cell + ",key\n");
   }
@@ -227,7 +235,9 @@ class FileMisreadTest {
     assertThat(
             readRecords(
                 new FileSource<>(
-                    directory.resolve("a.csv"), InputFormat.forRecord(Entry.class), /* rejectsAppendedHeaders= */ true)))
+                    directory.resolve("a.csv"),
+                    InputFormat.forRecord(Entry.class),
+                    /* rejectsAppendedHeaders= */ true)))
         .hasSize(1);
   }
 

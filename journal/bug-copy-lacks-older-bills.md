@@ -1,0 +1,15 @@
+# A copy of the meter job was complete without its older bills
+
+**Found by** independent tests of defaults and of a utility's operations.
+
+**How it showed.** A job with 90 days of readings was restored, and published two of four months with `"complete": true` (`defaults/restore-lacks-older-bills`). A copy of a finished job lacked even the previous month (`utility/finished-job-copy-lacks-previous-month`).
+
+**Cause.** A period's totals expired with its windows, and the end of bounded input expired all of them.
+
+**Fix.** The totals' time map never expires. Its stored form is unchanged, so a saved job keeps every total that it still has.
+
+**Rejected.** A map state would have needed a migration for each key, and a silent meter's totals would have expired before it ran. The first version searched back through all 325 months since 1999, which exceeds what a read may look up without blocking. `TimeMapState.getMinTime` ends the search at the task's earliest entry, without a read.
+
+**Cost.** One entry of about 20 bytes for each meter and month, for ever. A read of a meter, and the scan of saved keys, look up each of the job's months.
+
+**Test.** `MeterImportTest.publishesImportedBillsOfEveryAge`. `weir verify` now requires every bill of a history, and every bill in a read.
