@@ -10,6 +10,7 @@ import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.sink.chunk.BatchBuilder;
+import dev.weir.connectors.kafka.sink.client.CommittedRecordReader;
 import dev.weir.connectors.kafka.sink.client.CommittedRecordReader.EndsAndMarkers;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
@@ -71,6 +72,13 @@ final class KafkaSinkSession implements SinkSession {
   /** The offsets that a commit takes: the record and the transaction marker. */
   private static final int OFFSETS_PER_COMMIT = 2;
 
+  /** Rows that expire within this time after their commit are lost to most consumers anyway. */
+  private static final Duration MAX_UNCHECKED_COMMIT_TIME = Duration.ofSeconds(1);
+
+  static final Duration SYNC_CHECK_PERIOD = Duration.ofSeconds(3);
+  private static final String RETENTION_ADVICE =
+      "Raise the topic's retention above the time and size of a publication.";
+
   private final RetryingClient client;
   private final TransactionCoordinatorClient coordinator;
   private final TransactionalWriter writer;
@@ -84,6 +92,7 @@ final class KafkaSinkSession implements SinkSession {
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
   private boolean canBeginTransaction = true;
+  private long syncCheckNanos = System.nanoTime();
   private @Nullable Transaction uncommitted;
 
   private KafkaSinkSession(
@@ -180,6 +189,7 @@ final class KafkaSinkSession implements SinkSession {
           "The Kafka session is closed, or its previous transaction did not complete");
     }
     canBeginTransaction = false;
+    checkSyncIfDue();
     timeoutGuard.checkNextTry(
         commit.checkpoint(),
         rowCounts.values().stream().mapToLong(Long::longValue).sum(),
@@ -264,6 +274,28 @@ final class KafkaSinkSession implements SinkSession {
             writer.writeChunks(Map.of(COMMITS_SHARD, chunks::poll)).get(COMMITS_SHARD));
     commitLog.checkNoCommitBetween(state.endOffset(), recordOffset);
     return recordOffset;
+  }
+
+  private void checkRowsAfterSlowCommit() throws IOException {
+    Optional<String> deletion =
+        lossDetector.findDeletedRows(
+            new CommittedRecordReader(client)
+                .readStartOffsets(OutputTopics.listRowPartitions(topicsByStream)));
+    if (deletion.isPresent()) {
+      throw new JobHaltedException(
+          "%s, during their commit, so consumers may have missed them. %s A resume continues after those rows."
+              .formatted(deletion.get(), RETENTION_ADVICE));
+    }
+  }
+
+  /** The next session sets {@code flush.messages=1} again, or halts the job. */
+  private void checkSyncIfDue() throws IOException {
+    if (!settings.isSynced() || System.nanoTime() - syncCheckNanos < SYNC_CHECK_PERIOD.toNanos())
+      return;
+    syncCheckNanos = System.nanoTime();
+    if (!new TopicSync(settings, client, context.getStreams()).readSyncMode().isSynced())
+      throw new IOException(
+          "A topic of %s no longer has flush.messages=1".formatted(settings.location()));
   }
 
   private final class Transaction implements SinkTransaction {
@@ -358,6 +390,7 @@ final class KafkaSinkSession implements SinkSession {
                 .formatted(commit.checkpoint()));
       }
       plan.keyChecks().values().forEach(KeyCountCheck::checkKeyCount);
+      long checkNanos = System.nanoTime();
       EndsAndMarkers logs =
           inspector.readEndsAndMarkers(state.lastCommit().filter(_ -> plan.hasCommitRecord()));
       RowLossDetector.PreparedCommit prepared =
@@ -366,6 +399,10 @@ final class KafkaSinkSession implements SinkSession {
               plan.missingRowCounts(),
               logs.ends(),
               coordinator::readProducerId);
+      Optional<String> deletion = lossDetector.findDeletedRows(logs.startOffsets());
+      if (deletion.isPresent()) {
+        throw new IOException(deletion.get() + ", before their commit. " + RETENTION_ADVICE);
+      }
       boolean hasOtherRecords = !prepared.sharedEndOffsets().isEmpty();
       if (hasOtherRecords) {
         OtherTransactions.awaitTransactions(
@@ -391,6 +428,8 @@ final class KafkaSinkSession implements SinkSession {
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
       inspector.confirmRows(entry, lossDetector.getRowEndOffsets());
+      if (System.nanoTime() - checkNanos > MAX_UNCHECKED_COMMIT_TIME.toNanos())
+        checkRowsAfterSlowCommit();
       if (hasWrites) writer.advanceEpoch();
       state =
           OutputState.createComplete(

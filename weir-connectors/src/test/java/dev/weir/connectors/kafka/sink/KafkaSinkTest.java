@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -474,5 +475,66 @@ class KafkaSinkTest {
                   .get("transaction.version");
           return version == (range == null ? 0 : range.maxVersionLevel());
         });
+  }
+
+  @Test
+  void commitsNoRowsThatKafkaHasDeleted() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    output.lastUncertainCheckpoint = 0;
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, TestOutput.SHARD_COUNT);
+      deleteFirstRow(output);
+      assertThatThrownBy(transaction::commitTransaction)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("has deleted rows of checkpoint 1");
+    }
+    output.publishInNewSession(1);
+    output.assertPublished(1);
+  }
+
+  @Test
+  void haltsIfKafkaDeletesRowsDuringSlowCommit() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, TestOutput.SHARD_COUNT);
+      // The commit record is the only write between the check of the rows and the commit.
+      proxy.setProduceResponder(
+          _ -> {
+            deleteFirstRow(output);
+            CompletableFuture.runAsync(
+                    () -> {}, CompletableFuture.delayedExecutor(1_100, TimeUnit.MILLISECONDS))
+                .join();
+            return null;
+          });
+      assertThatThrownBy(transaction::commitTransaction)
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining("consumers may have missed them");
+    } finally {
+      proxy.setProduceResponder(null);
+    }
+  }
+
+  @Test
+  void noticesRemovalOfFlushSettingWhileSessionIsOpen() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      output.setTopicConfig(admin, "rows", "flush.messages", "1000");
+      Thread.sleep(KafkaSinkSession.SYNC_CHECK_PERIOD);
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 1))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("no longer has flush.messages=1");
+    }
+    output.publishInNewSession(1);
+    assertThat(output.readTopicConfig(admin, "rows", "flush.messages")).isEqualTo("1");
+  }
+
+  private static void deleteFirstRow(TestOutput output) {
+    admin
+        .deleteRecords(
+            Map.of(new TopicPartition(output.prefix + ".rows", 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join();
   }
 }

@@ -150,6 +150,7 @@ class ManagedServiceTest {
           }
         });
     TestOutput output = createOutput("");
+    output.flags.put("kafka-sync", "auto");
     var _ = proxy.takeRequestKeys();
     output.prepareStreams();
     output.publishInNewSession(1);

@@ -52,8 +52,12 @@ class TopicPolicyTest {
   }
 
   @Test
-  void reliesOnReplicationUnlessSyncIsRequired() throws Exception {
+  void reliesOnReplicationOnlyIfTheFlagAllowsIt() throws Exception {
     TestOutput output = createOutput("managed");
+    assertThatThrownBy(output::prepareStreams)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll("lacks flush.messages=1", "add --kafka-sync auto");
+    output.flags.put("kafka-sync", "auto");
     output.prepareStreams();
     output.publishInNewSession(1);
     output.publishInNewSession(2);
@@ -69,6 +73,11 @@ class TopicPolicyTest {
     assertThatThrownBy(output::prepareStreams)
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("lacks flush.messages=1", "has --kafka-sync on");
+    // A job of an earlier release, which had no flag, learns of it when its first session opens.
+    output.flags.remove("kafka-sync");
+    assertThatThrownBy(() -> output.openSession(1))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("add --kafka-sync auto");
   }
 
   @Test
@@ -81,7 +90,9 @@ class TopicPolicyTest {
 
   @Test
   void refusesUnsyncedTopicThatOneReplicaCanConfirm() {
-    assertThatThrownBy(createOutput("weak")::prepareStreams)
+    TestOutput output = createOutput("weak");
+    output.flags.put("kafka-sync", "auto");
+    assertThatThrownBy(output::prepareStreams)
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("min.insync.replicas=1", "--kafka-sync off");
   }
@@ -89,6 +100,7 @@ class TopicPolicyTest {
   @Test
   void haltsAtRecoveryIfUnsyncedTopicAllowsUncleanElections() throws Exception {
     TestOutput output = createOutput("unclean");
+    output.flags.put("kafka-sync", "auto");
     output.prepareStreams();
     output.setTopicConfig(admin, "rows", "unclean.leader.election.enable", "true");
     TestOutput.waitUntil( // Each broker applies the setting by itself.

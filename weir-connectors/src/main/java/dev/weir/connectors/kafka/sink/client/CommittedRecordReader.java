@@ -61,8 +61,9 @@ public final class CommittedRecordReader {
   /** The producer of a batch, and the offset that follows the batch. */
   public record BatchEnd(ProducerIdentity producer, long nextOffset) {}
 
-  /** The results of {@link #readLogEnds} and {@link #readMarkers}. */
+  /** The results of {@link #readStartOffsets}, {@link #readLogEnds} and {@link #readMarkers}. */
   public record EndsAndMarkers(
+      Map<TopicPartition, Long> startOffsets,
       Map<TopicPartition, ListOffsetsPartitionResponse> ends,
       Map<TopicPartition, RecordBatch> markers) {}
 
@@ -139,18 +140,25 @@ public final class CommittedRecordReader {
         () -> receiveMarkers(requestMarkers(offsets, awaitsMarkers), awaitsMarkers));
   }
 
-  /** Combines {@link #readLogEnds} and {@link #readMarkers} in one round trip, without a wait. */
+  /** Reads all of its result in one round trip, without a wait. */
   public EndsAndMarkers readEndsAndMarkers(
       List<TopicPartition> partitions, Map<TopicPartition, Long> markerOffsets) throws IOException {
     return client.executeWithRetries(
         "list the offsets and read the transaction markers of the output",
         () -> {
+          var starts =
+              requestOffsets(
+                  partitions,
+                  ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                  IsolationLevel.READ_UNCOMMITTED);
           var ends =
               requestOffsets(
                   partitions, ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
           var markers = requestMarkers(markerOffsets, /* awaitsMarkers= */ false);
           return new EndsAndMarkers(
-              receiveOffsets(ends), receiveMarkers(markers, /* needsStableOffset= */ false));
+              getOffsets(receiveOffsets(starts)),
+              receiveOffsets(ends),
+              receiveMarkers(markers, /* needsStableOffset= */ false));
         });
   }
 

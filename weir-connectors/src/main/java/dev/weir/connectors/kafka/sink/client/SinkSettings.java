@@ -53,11 +53,12 @@ public record SinkSettings(
   /** The values of {@code --kafka-sync}; see {@link TopicSync}. */
   public enum SyncMode {
     /**
-     * Like {@link #ON}, but relies on replication where the service does not permit the setting.
+     * Like {@link #ON}, but relies on replication where the service does not permit the setting. It
+     * is no default, because a power loss of all replicas can then lose or repeat rows without a
+     * halt. Use it for a managed service. See journal/bug-unsynced-kafka-repeats-rows.md.
      */
     AUTO,
-
-    /** Requires {@code flush.messages=1}. It is no default, because managed services refuse it. */
+    /** Requires {@code flush.messages=1}. */
     ON,
 
     /**
@@ -80,7 +81,7 @@ public record SinkSettings(
         // next session aborts an abandoned transaction.
         arguments.getSetting(
             "kafka-transaction-timeout", "15m", SinkSettings::parseTransactionTimeout),
-        arguments.getSetting("kafka-sync", "auto", SinkSettings::parseSyncMode),
+        arguments.getSetting("kafka-sync", "on", SinkSettings::parseSyncMode),
         // Off by default, because it continues an incomplete output. It names one checkpoint, so a
         // later loss halts the job again. See journal/fault-suite.md.
         arguments.getSetting("accept-lost-rows", "0", Long::valueOf),

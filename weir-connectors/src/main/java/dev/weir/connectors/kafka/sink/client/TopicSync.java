@@ -43,6 +43,9 @@ public final class TopicSync {
   /** A service that has confirmed the setting, and does not report it by then, ignores it. */
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(2);
 
+  /** How long the same holds before it is a reason to refuse or halt the job. */
+  private static final Duration IGNORE_TIMEOUT = Duration.ofSeconds(20);
+
   private final SinkSettings settings;
   private final RetryingClient client;
   private final OutputTopics topics;
@@ -92,22 +95,31 @@ public final class TopicSync {
       refusal = cause;
       Optional<String> obstacle = findObstacle(Map.of(topic.getKey(), topic.getValue()));
       if (obstacle.isPresent()) {
-        throw errorFactory.apply(
-            "Topic %s lacks flush.messages=1, so a power loss of Kafka could lose or repeat rows, and Kafka refuses to set it (%s). Replication cannot replace it, because %s. Change either, or grant AlterConfigs on the topic. If the service is durable as it is, add --kafka-sync off."
-                .formatted(topic.getKey(), cause.get(), obstacle.get()));
+        throw errorFactory.apply(describeRefusal(topic.getKey(), cause.get(), obstacle.get()));
       }
     }
     if (firstRequestNanos.isEmpty()) firstRequestNanos = Optional.of(System.nanoTime());
-    if ((refusal.isEmpty() && !isOverdue) || findObstacle(unsynced).isPresent()) {
-      throw new IOException(
-          "the brokers have not applied it to %s; if the service ignores it and is durable without it, add --kafka-sync off"
-              .formatted(unsynced.keySet()));
+    if (refusal.isEmpty() && !isOverdue)
+      throw new IOException("the brokers have not applied it to " + unsynced.keySet());
+    String cause = refusal.orElse("it confirms the change, but does not report it");
+    Optional<String> obstacle = findObstacle(unsynced);
+    if (obstacle.isPresent()) {
+      String message = describeRefusal(unsynced.keySet().iterator().next(), cause, obstacle.get());
+      // A broker may only be behind the controller.
+      if (System.nanoTime() - firstRequestNanos.orElseThrow() < IGNORE_TIMEOUT.toNanos())
+        throw new IOException(message);
+      throw errorFactory.apply(message);
     }
     LOG.warn(
-        "Kafka does not set flush.messages=1 in topics {} ({}). Their durability rests on at least 3 replicas, of which at least 2 confirm each write: a simultaneous power loss of a partition's in-sync replicas can lose or repeat rows. To refuse such topics, add --kafka-sync on.",
+        "Kafka does not set flush.messages=1 in topics {} ({}). With --kafka-sync auto, their durability rests on at least 3 replicas, of which at least 2 confirm each write: a simultaneous power loss of a partition's in-sync replicas can lose or repeat rows.",
         unsynced.keySet(),
-        refusal.orElse("it confirms the change, but does not report it"));
+        cause);
     return false;
+  }
+
+  private static String describeRefusal(String topicName, String cause, String obstacle) {
+    return "Topic %s lacks flush.messages=1, so a power loss of Kafka could lose or repeat rows, and Kafka refuses to set it (%s). Set it, or grant AlterConfigs on the topic. %s If the service is durable as it is, add --kafka-sync off."
+        .formatted(topicName, cause, obstacle);
   }
 
   private Map<String, TopicSettings> readUnsynced() throws IOException {
@@ -118,7 +130,6 @@ public final class TopicSync {
 
   /** Returns why the job cannot rely on the replication of {@code unsynced}. */
   private Optional<String> findObstacle(Map<String, TopicSettings> unsynced) throws IOException {
-    if (settings.syncMode() == SyncMode.ON) return Optional.of("the job has --kafka-sync on");
     for (MetadataResponse.TopicMetadata topic :
         client.fetchMetadata(List.copyOf(unsynced.keySet())).topicMetadata()) {
       topic.error().maybeThrow();
@@ -133,11 +144,14 @@ public final class TopicSync {
           Boolean.parseBoolean(config.get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG));
       if (replicaCount < MIN_REPLICA_COUNT || Integer.parseInt(minInSync) < 2 || isUnclean) {
         return Optional.of(
-            "it has %d replicas, min.insync.replicas=%s and unclean.leader.election.enable=%s; expected at least 3, at least 2 and false"
+            "Replication cannot replace it, because the topic has %d replicas, min.insync.replicas=%s and unclean.leader.election.enable=%s; expected at least 3, at least 2 and false."
                 .formatted(replicaCount, minInSync, isUnclean));
       }
     }
-    return Optional.empty();
+    return settings.syncMode() == SyncMode.ON
+        ? Optional.of(
+            "The job has --kafka-sync on, the default; to rely on replication and accept that risk, add --kafka-sync auto.")
+        : Optional.empty();
   }
 
   /** Returns why Kafka refuses the setting, if it does. */

@@ -44,6 +44,7 @@ public final class RowLossDetector {
   private final List<TopicPartition> partitions;
   private final Set<String> partitionNames;
   private final boolean isSynced;
+  private final Map<TopicPartition, Long> rowStartOffsets = new HashMap<>();
   private long checkpoint;
   private Map<String, RowPosition> positions = Map.of();
 
@@ -128,6 +129,7 @@ public final class RowLossDetector {
       checkLogs(rowCounts.keySet());
     }
     checkpoint = nextCheckpoint;
+    rowStartOffsets.clear();
     Map<TopicPartition, Long> sharedEndOffsets = new HashMap<>();
     for (TopicPartition partition : partitions) {
       RowPosition previous = getValue(previousPositions, partition.toString());
@@ -137,6 +139,8 @@ public final class RowLossDetector {
         throw new IOException("Kafka topic %s was recreated".formatted(partition.topic()));
       }
       ListOffsetsPartitionResponse end = getValue(checkedEnds, partition);
+      if (rowCounts.getOrDefault(partition, 0L) > 0)
+        rowStartOffsets.put(partition, previous.endOffset());
       WrittenRowCheck check =
           new WrittenRowCheck(
               reader,
@@ -154,6 +158,24 @@ public final class RowLossDetector {
       sharedEndOffsets.put(partition, end.offset());
     }
     return new PreparedCommit(positions, sharedEndOffsets);
+  }
+
+  /**
+   * Returns a partition whose log starts after the first of the rows that {@link #prepareCommit}
+   * has checked. Kafka deletes records even while their transaction is open.
+   */
+  public Optional<String> findDeletedRows(Map<TopicPartition, Long> logStartOffsets) {
+    return rowStartOffsets.entrySet().stream()
+        .filter(rows -> getValue(logStartOffsets, rows.getKey()) > rows.getValue())
+        .findFirst()
+        .map(
+            rows ->
+                "Kafka has deleted rows of checkpoint %d, which start at offset=%d in topic %s partition=%d"
+                    .formatted(
+                        checkpoint,
+                        rows.getValue(),
+                        rows.getKey().topic(),
+                        rows.getKey().partition()));
   }
 
   /** Returns the partitions' ends at the last {@link #checkCommit} or {@link #prepareCommit}. */
