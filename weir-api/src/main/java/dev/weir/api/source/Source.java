@@ -22,8 +22,9 @@ public interface Source<T> {
   /**
    * Checks that {@code savedPositions} belong to this input, and returns them unchanged, followed
    * by the start position of each new partition. Partitions are numbered from 0 without gaps. It is
-   * called with an empty list at the first start, and then at each resume and every few seconds
-   * unless {@link #isBounded}. May block.
+   * called with an empty list at the first start, and then at each resume. Unless {@link
+   * #isBounded}, it is also called every few seconds, and each checkpoint that advances the
+   * watermark waits for a call, which must find every partition that existed before it. May block.
    */
   List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException;
@@ -85,6 +86,16 @@ public interface Source<T> {
    * finished partitions when it opens and before each barrier, so it must not wait for the network.
    */
   default void checkFinishedPartitions(List<PartitionPosition> positions) throws IOException {}
+
+  /**
+   * Returns, for each of {@code savedPositions} by partition, the offset at which a position covers
+   * every record that the input has confirmed before the call, or nothing if the source tells no
+   * ends. It must throw rather than trust a server that may be outdated. May block.
+   */
+  default Optional<Map<Integer, Long>> fetchEndOffsets(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return Optional.empty();
+  }
 
   /** Returns the listener that is told the offsets of published checkpoints, if there is one. */
   default Optional<OffsetListener> findOffsetListener() {

@@ -239,14 +239,13 @@ public final class BrokerClient implements AutoCloseable {
    */
   public MetadataResponse fetchMetadata(List<String> topicNames, Duration timeout)
       throws IOException {
-    return new MetadataLookup(this, topicNames, timeout).fetchNewest();
+    return new MetadataLookup(this, topicNames, timeout).fetchForRouting();
   }
 
   /**
    * Like {@link #fetchMetadata}, for a decision that is stored or that halts. It waits until the
-   * leader and the brokers that have answered are a majority of each partition's in-sync replicas,
-   * so the leaders have the records that Kafka confirmed before the call. That a topic is missing
-   * takes a majority of the brokers.
+   * response is {@link MetadataLookup confirmed}, so the leaders have the records that Kafka
+   * confirmed before the call.
    *
    * @throws IOException if too few brokers answer within {@code timeout}
    */
@@ -562,7 +561,8 @@ public final class BrokerClient implements AutoCloseable {
           new JobHaltedException(
               "The Kafka broker at %s is not supported: %s"
                   .formatted(
-                      formatAddress(connection.node), response.versionMismatch().getMessage()));
+                      formatAddress(connection.node), response.versionMismatch().getMessage()),
+              response.versionMismatch());
     } else {
       failure =
           response.wasTimedOut()

@@ -4,6 +4,7 @@ import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,14 +16,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks all brokers for the metadata of some topics, and selects the newest response.
@@ -30,6 +33,11 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * <p>A broker that is cut off from the controller keeps answering, and names itself as the leader
  * of the partitions that it has lost. Every broker's metadata is a prefix of the controller's log,
  * so the response with the highest leader epochs is the newest for all partitions.
+ *
+ * <p>A response is confirmed if the brokers that have answered are a majority of each partition's
+ * in-sync replicas, and of all its replicas: an eligible leader replica (KIP-966) can succeed a
+ * leader that was alone in sync. A {@link ControllerCheck} replaces the second majority, so that a
+ * broker whose peers are really down stays usable.
  */
 public final class MetadataLookup {
   /** How long the other brokers may delay a response that is confirmed. */
@@ -37,6 +45,9 @@ public final class MetadataLookup {
 
   /** How long they may delay one that is not, after the last progress of their responses. */
   private static final long UNCONFIRMED_WAIT_MILLIS = 1_000;
+
+  /** How long the brokers that a response omits may take to replace a {@link ControllerCheck}. */
+  private static final long CONTROLLER_CHECK_DELAY_MILLIS = 50;
 
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -74,6 +85,10 @@ public final class MetadataLookup {
   private final Set<String> failures = new TreeSet<>();
 
   private boolean needsBrokerMajority;
+  private boolean needsConfirmation = true;
+
+  /** Whether a {@link ControllerCheck} has passed in this round, or null if none has run. */
+  private @Nullable Boolean hasReachedController;
 
   public MetadataLookup(BrokerClient client, List<String> topicNames, Duration timeout) {
     this.client = client;
@@ -82,6 +97,12 @@ public final class MetadataLookup {
   }
 
   /** See {@link BrokerClient#fetchMetadata}. */
+  MetadataResponse fetchForRouting() throws IOException {
+    needsConfirmation = false;
+    return fetchNewest();
+  }
+
+  /** Returns the newest response, whether or not it could be confirmed. */
   public MetadataResponse fetchNewest() throws IOException {
     return askBrokers(UNCONFIRMED_WAIT_MILLIS).metadata();
   }
@@ -102,26 +123,21 @@ public final class MetadataLookup {
                     failures.isEmpty() ? "" : " (" + String.join(", ", failures) + ")"));
   }
 
-  /** See {@link BrokerClient#fetchConfirmedMetadata}. */
-  MetadataResponse fetchConfirmed() throws IOException {
-    return fetchWithQuorum(this::findMissingQuorum);
-  }
-
   /**
-   * Like {@link #fetchNewest}, for the conclusion that a topic has no further partition. Its
-   * replicas may be any brokers, so a majority of all brokers must answer within the timeout.
+   * Like {@link #fetchConfirmed}, for the conclusion that a topic has no further partition. Its
+   * replicas may be any brokers, so it takes a majority of all brokers in place of the replicas.
    */
   public MetadataResponse fetchFromBrokerMajority() throws IOException {
     needsBrokerMajority = true;
-    return fetchWithQuorum(this::findMissingBrokerMajority);
+    return fetchConfirmed();
   }
 
-  private MetadataResponse fetchWithQuorum(Function<View, Optional<String>> quorumCheck)
-      throws IOException {
+  /** See {@link BrokerClient#fetchConfirmedMetadata}. */
+  MetadataResponse fetchConfirmed() throws IOException {
     long waitMillis = UNCONFIRMED_WAIT_MILLIS;
     while (true) {
       View newest = askBrokers(waitMillis);
-      Optional<String> unconfirmedCause = describeUnconfirmed(quorumCheck.apply(newest));
+      Optional<String> unconfirmedCause = describeUnconfirmed(findMissingQuorum(newest));
       if (unconfirmedCause.isEmpty()) return newest.metadata();
       if (!pendingByBroker.isEmpty()) waitMillis *= 2; // The links may only be slow.
       client.waitForMillis(RETRY_DELAY_MILLIS);
@@ -136,6 +152,7 @@ public final class MetadataLookup {
     failures.clear();
     askedAddresses.clear();
     pendingByBroker.clear();
+    hasReachedController = null;
     MetadataResponse first =
         client.executeOnAnyBroker(request, MetadataResponse.class, computeRemainingTime());
     Node firstBroker = client.getPreferredBroker();
@@ -146,6 +163,15 @@ public final class MetadataLookup {
     while (true) {
       View newest = selectNewestView();
       boolean isConfirmed = findMissingQuorum(newest).isEmpty();
+      boolean lacksOnlyFencedBrokers =
+          findMissingQuorum(newest, /* countsFencedBrokers= */ false).isEmpty();
+      if (needsConfirmation
+          && !isConfirmed
+          && lacksOnlyFencedBrokers
+          && isControllerCheckDue(startMillis)) {
+        checkController(newest);
+        continue;
+      }
       long waitMillis = isConfirmed ? CONFIRMED_WAIT_MILLIS : unconfirmedWaitMillis;
       long endMillis = Math.min(deadlineMillis, startMillis + waitMillis);
       if (!isConfirmed) {
@@ -153,13 +179,43 @@ public final class MetadataLookup {
           endMillis = Math.max(endMillis, pending.getProgressMillis() + UNCONFIRMED_WAIT_MILLIS);
       }
       long remainingMillis = endMillis - getNowMillis();
-      if (remainingMillis <= 0 || pendingByBroker.keySet().stream().noneMatch(this::isAwaited)) {
+      if (remainingMillis <= 0
+          || pendingByBroker.keySet().stream()
+              .noneMatch(broker -> !isConfirmed || isAwaited(broker))) {
         client.recordAnswer(newest.broker(), newest.metadata());
         return newest;
       }
-      client.pollNetwork(remainingMillis);
+      client.pollNetwork(Math.min(remainingMillis, CONTROLLER_CHECK_DELAY_MILLIS));
       collectResponses();
     }
+  }
+
+  private boolean isControllerCheckDue(long startMillis) {
+    return hasReachedController == null
+        && (pendingByBroker.isEmpty()
+            || getNowMillis() - startMillis >= CONTROLLER_CHECK_DELAY_MILLIS);
+  }
+
+  private void checkController(View newest) throws IOException {
+    // A bootstrap address may be an alias, whose broker id is unknown.
+    Optional<Node> broker =
+        Stream.concat(Stream.of(newest), views.stream())
+            .flatMap(view -> newest.findBroker(view.broker()).stream())
+            .findFirst();
+    hasReachedController =
+        broker.isPresent() && ControllerCheck.isBrokerCurrent(client, broker.get());
+    if (hasReachedController) {
+      // The earlier responses may precede the broker's return to the controller.
+      views.addFirst(
+          new View(
+              broker.orElseThrow(),
+              client.executeRequest(
+                  broker.orElseThrow(), request, MetadataResponse.class, computeRemainingTime())));
+    } else {
+      failures.add(
+          "the controller has not confirmed " + BrokerClient.formatAddress(newest.broker()));
+    }
+    collectResponses();
   }
 
   private void askBroker(Node broker) {
@@ -190,7 +246,9 @@ public final class MetadataLookup {
     }
   }
 
-  /** A broker that some response omits is down or fenced, so it must not delay each look-up. */
+  /**
+   * A broker that some response omits is down or fenced, so it must not delay a confirmed look-up.
+   */
   private boolean isAwaited(Node broker) {
     return countOmissions(broker) == 0;
   }
@@ -225,46 +283,78 @@ public final class MetadataLookup {
    * because it refuses the caller's next request if it knows of a successor.
    */
   private Optional<String> findMissingQuorum(View newest) {
-    if (newest.metadata().brokers().isEmpty()) return findMissingBrokerMajority(newest);
-    Map<Integer, Node> silentBrokers = findSilentBrokers(newest);
+    return findMissingQuorum(newest, !Boolean.TRUE.equals(hasReachedController));
+  }
+
+  private Optional<String> findMissingQuorum(View newest, boolean countsFencedBrokers) {
+    if (newest.metadata().brokers().isEmpty()) return Optional.of("no broker has joined it");
+    Set<Integer> answeringIds = listAnsweringIds();
+    Set<Integer> listedIds = newest.metadata().brokersById().keySet();
     boolean hasUnknownTopic = newest.metadata().data().topics().isEmpty();
     for (MetadataResponseTopic topic : newest.metadata().data().topics()) {
       hasUnknownTopic |= topic.partitions().isEmpty();
+      if (needsBrokerMajority) continue;
       for (MetadataResponsePartition partition : topic.partitions()) {
-        List<Integer> silentIds =
-            partition.isrNodes().stream()
-                .filter(id -> id != partition.leaderId() && silentBrokers.containsKey(id))
-                .toList();
-        if (!silentIds.isEmpty() && 2 * silentIds.size() >= partition.isrNodes().size()) {
+        IntPredicate isSilent = id -> id != partition.leaderId() && !answeringIds.contains(id);
+        Optional<String> cause =
+            findSilentHalf(
+                    "in-sync replicas",
+                    partition.isrNodes(),
+                    id -> isSilent.test(id) && listedIds.contains(id))
+                .or(
+                    () ->
+                        countsFencedBrokers
+                            ? findSilentHalf("replicas", partition.replicaNodes(), isSilent)
+                            : Optional.empty());
+        if (cause.isPresent()) {
           return Optional.of(
-              "of the in-sync replicas %s of topic %s partition=%d, %s did not answer"
-                  .formatted(
-                      partition.isrNodes(), topic.name(), partition.partitionIndex(), silentIds));
+              "for topic %s partition=%d, %s"
+                  .formatted(topic.name(), partition.partitionIndex(), cause.get()));
         }
       }
     }
-    return hasUnknownTopic || needsBrokerMajority
-        ? findMissingBrokerMajority(newest)
-        : Optional.empty();
+    if (!hasUnknownTopic && !needsBrokerMajority) return Optional.empty();
+    IntPredicate isSilent = id -> !answeringIds.contains(id);
+    return findSilentHalf("brokers", listedIds, isSilent)
+        .or(
+            () ->
+                countsFencedBrokers
+                    ? findSilentHalf("known brokers", listKnownIds(newest), isSilent)
+                    : Optional.empty());
   }
 
-  private Map<Integer, Node> findSilentBrokers(View newest) {
-    Map<Integer, Node> silentBrokers = new HashMap<>(newest.metadata().brokersById());
-    for (View view : views) {
-      if (!view.metadata().brokers().isEmpty())
-        newest.findBroker(view.broker()).ifPresent(broker -> silentBrokers.remove(broker.id()));
-    }
-    return silentBrokers;
+  private static Optional<String> findSilentHalf(
+      String subject, Collection<Integer> brokerIds, IntPredicate isSilent) {
+    List<Integer> silentIds = brokerIds.stream().filter(isSilent::test).toList();
+    return silentIds.isEmpty() || 2 * silentIds.size() < brokerIds.size()
+        ? Optional.empty()
+        : Optional.of("of the %s %s, %s did not answer".formatted(subject, brokerIds, silentIds));
   }
 
-  private Optional<String> findMissingBrokerMajority(View newest) {
-    int brokerCount = newest.metadata().brokers().size();
-    if (brokerCount == 0) return Optional.of("no broker has joined it");
-    Map<Integer, Node> silentBrokers = findSilentBrokers(newest);
-    return 2 * silentBrokers.size() >= brokerCount
-        ? Optional.of(
-            "of %d brokers, %s did not answer".formatted(brokerCount, silentBrokers.keySet()))
-        : Optional.empty();
+  /**
+   * A response does not name its sender, so the id is the one that any response has for its
+   * address.
+   */
+  private Set<Integer> listAnsweringIds() {
+    Map<String, Integer> idsByAddress = new HashMap<>();
+    Stream.concat(
+            client.getLocation().cluster().listBrokers().stream(),
+            views.stream().flatMap(view -> view.metadata().brokers().stream()))
+        .forEach(broker -> idsByAddress.put(BrokerClient.formatAddress(broker), broker.id()));
+    return views.stream()
+        .filter(view -> !view.metadata().brokers().isEmpty())
+        .flatMap(
+            view -> Stream.ofNullable(idsByAddress.get(BrokerClient.formatAddress(view.broker()))))
+        .collect(Collectors.toSet());
+  }
+
+  /** Includes the brokers that {@code newest} regards as fenced. */
+  private Set<Integer> listKnownIds(View newest) {
+    Set<Integer> ids = new TreeSet<>(newest.metadata().brokersById().keySet());
+    client.getLocation().cluster().listBrokers().forEach(broker -> ids.add(broker.id()));
+    for (MetadataResponseTopic topic : newest.metadata().data().topics())
+      topic.partitions().forEach(partition -> ids.addAll(partition.replicaNodes()));
+    return ids;
   }
 
   private Duration computeRemainingTime() {

@@ -264,9 +264,10 @@ public sealed interface Command {
 
   /**
    * Checks that the input is still that of {@code sources}, and looks for new partitions. {@code
-   * requestNanos} is on the leader's clock.
+   * requestNanos} is on the leader's clock. With {@code needsEnds}, it also looks up their ends.
    */
-  record CheckInput(AttemptId attempt, List<SourceSnapshot> sources, long requestNanos)
+  record CheckInput(
+      AttemptId attempt, List<SourceSnapshot> sources, long requestNanos, boolean needsEnds)
       implements AttemptCommand {}
 
   /** A step of one try to publish to one sink. {@code tryNumber} increases with each try. */

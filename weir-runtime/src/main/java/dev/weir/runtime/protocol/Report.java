@@ -161,11 +161,19 @@ public sealed interface Report {
       implements AttemptReport {}
 
   /**
+   * All of the worker's source tasks have sent the barrier. It precedes {@link Acknowledged}.
+   *
+   * @param watermarkAgeNanosBySource the time since the checkpoint's last advance of a partition's
+   *     watermark, for each unbounded stream that has had one in this attempt
+   */
+  record BarrierInjected(
+      AttemptId attempt, long checkpoint, Map<String, Long> watermarkAgeNanosBySource)
+      implements AttemptReport {}
+
+  /**
    * The snapshots and staged output of all of the worker's tasks are durable.
    *
    * @param storeRequestCounts by method, since the previous acknowledgement
-   * @param watermarkAgeNanosBySource the time since the checkpoint's last advance of a partition's
-   *     watermark, for each unbounded stream that has had one in this attempt
    * @param haltMessage why a partition cannot be read further, or null
    */
   record Acknowledged(
@@ -177,7 +185,6 @@ public sealed interface Report {
       ObjectChanges objects,
       Map<String, Long> storeRequestCounts,
       CheckpointTimings timings,
-      Map<String, Long> watermarkAgeNanosBySource,
       @Nullable String haltMessage)
       implements AttemptReport {}
 
@@ -189,6 +196,18 @@ public sealed interface Report {
 
   /** One source has passed the {@link Command.CheckInput} with {@code requestNanos}. */
   record InputChecked(AttemptId attempt, String sourceName, long requestNanos)
+      implements AttemptReport {}
+
+  /**
+   * Like {@link InputChecked}, for a check that needs ends.
+   *
+   * @param endOffsets by partition, or null if the source tells no ends
+   */
+  record EndsFetched(
+      AttemptId attempt,
+      String sourceName,
+      long requestNanos,
+      @Nullable Map<Integer, Long> endOffsets)
       implements AttemptReport {}
 
   /** A source has a new partition, or a saved one that needs a preparation. */

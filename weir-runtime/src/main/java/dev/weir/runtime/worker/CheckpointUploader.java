@@ -84,7 +84,7 @@ final class CheckpointUploader {
   private long lastSnapshotNanos = Long.MIN_VALUE;
   private @Nullable String haltMessage;
 
-  /** Creates an uploader that passes an acknowledgement or a failure to {@code resultHandler}. */
+  /** Creates an uploader that passes its reports to {@code resultHandler}. */
   CheckpointUploader(
       TaskEnvironment environment,
       EventLoop loop,
@@ -125,6 +125,8 @@ final class CheckpointUploader {
           advanceNanosBySource.merge(stageName, source.watermarkAdvanceNanos(), Math::max);
         if (haltMessage == null) haltMessage = source.haltMessage();
         builtTaskCount++;
+        if (sourcesByTask.size() == countStageTasks() * environment.plan().listSources().size())
+          reportInjectedBarrier();
       }
       case TaskSnapshot.KeyedState keyed ->
           runUpload(
@@ -141,6 +143,19 @@ final class CheckpointUploader {
           outputsByTask.put(taskKey, output);
           if (++encodedTaskCount == taskCount) handleOutputEncoded();
         });
+  }
+
+  private int countStageTasks() {
+    return taskCount / environment.plan().getStageCount();
+  }
+
+  /** The leader's check for added partitions then overlaps the alignment and the upload. */
+  private void reportInjectedBarrier() {
+    long nowNanos = environment.platform().scheduler().getNanos();
+    Map<String, Long> ageNanosBySource = new TreeMap<>(advanceNanosBySource);
+    ageNanosBySource.replaceAll((_, advanceNanos) -> nowNanos - advanceNanos);
+    resultHandler.accept(
+        new Report.BarrierInjected(environment.layout().attempt(), checkpoint, ageNanosBySource));
   }
 
   private void addStatePart(TaskPart part) {
@@ -173,8 +188,7 @@ final class CheckpointUploader {
 
   /** Stores the stages that are complete, if they are large and no other has a snapshot yet. */
   private void uploadCompleteStages() {
-    int stageTaskCount = taskCount / environment.plan().getStageCount();
-    if (snapshotCount % stageTaskCount != 0
+    if (snapshotCount % countStageTasks() != 0
         || Math.min(builtTaskCount, encodedTaskCount) < snapshotCount) return;
     StagedOutput stagedOutput = environment.stagedOutput();
     List<Chunk> chunks =
@@ -288,8 +302,6 @@ final class CheckpointUploader {
     environment.platform().observer().observeStep(ProtocolStep.SNAPSHOTS_UPLOADED);
     long nowNanos = environment.platform().scheduler().getNanos();
     long uploadMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastSnapshotNanos);
-    Map<String, Long> ageNanosBySource = new TreeMap<>(advanceNanosBySource);
-    ageNanosBySource.replaceAll((_, advanceNanos) -> nowNanos - advanceNanos);
     resultHandler.accept(
         new Report.Acknowledged(
             environment.layout().attempt(),
@@ -300,7 +312,6 @@ final class CheckpointUploader {
             objects.takeChanges(referencedNames),
             objects.takeRequestCounts(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),
-            ageNanosBySource,
             haltMessage));
   }
 }

@@ -4,7 +4,6 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.sink.Erasure;
-import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -51,15 +50,12 @@ import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -116,10 +112,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private Report.@Nullable IntakeChanged reportedIntake;
   private boolean hasReportedTables;
 
-  /** Why the last input check failed. No task reports that if this worker reads no partition. */
-  private final Map<String, String> inputCheckOutagesBySource = new ConcurrentSkipListMap<>();
-
-  private final Set<String> sourcesUnderCheck = new HashSet<>();
+  private final InputChecker inputChecker;
 
   private int missingLinkCount = Integer.MAX_VALUE;
   private int linkWaitTickCount;
@@ -139,6 +132,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     platform = context.platform().withScheduler(scheduler);
     loop = context.loop().createScope(scheduler);
     retrier = new Retrier(context.platform().scheduler());
+    inputChecker =
+        new InputChecker(
+            loop, deployment.workerIndex() == 0, this::sendReport, this::handleFailure);
     objects =
         new ObjectTracker(
             context.platform().objects().withPrefix(JobRecord.getPrefix(getId().jobId())));
@@ -416,7 +412,6 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     }
   }
 
-  /** Checks each source on its own, so that an unreachable one delays no other. */
   private void checkInput(Command.CheckInput check) {
     List<SourceNode<?>> nodes = getParts().environment().plan().listSources();
     for (int index = 0; index < nodes.size(); index++) {
@@ -425,33 +420,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
       // Only a preparation migrates the clocks of an old manifest.
       if (ClockMigration.isDue(deployment.shape(), node, source))
         sendReport(new Report.InputGrew(getId()));
-      else checkSource(node, source.listPositions(), check.requestNanos());
+      else inputChecker.checkSource(node, source.listPositions(), check);
     }
-  }
-
-  private void checkSource(
-      SourceNode<?> node, List<PartitionPosition> positions, long requestNanos) {
-    if (!sourcesUnderCheck.add(node.name())) return;
-    loop.runBlocking(
-        () ->
-            !node.source().isBounded()
-                && StartPositions.listPartitions(node, positions).size() > positions.size(),
-        hasGrown -> {
-          sourcesUnderCheck.remove(node.name());
-          inputCheckOutagesBySource.remove(node.name());
-          sendReport(
-              hasGrown
-                  ? new Report.InputGrew(getId())
-                  : new Report.InputChecked(getId(), node.name(), requestNanos));
-        },
-        thrown -> {
-          sourcesUnderCheck.remove(node.name());
-          Failure failure = Failure.classifyFailure("check the input", thrown);
-          // Only the first worker gets the periodic checks, which clear the outage again.
-          if (deployment.workerIndex() == 0)
-            inputCheckOutagesBySource.put(node.name(), failure.message());
-          if (failure.haltCount() > 0) handleFailure(failure);
-        });
   }
 
   void handleTick() {
@@ -488,7 +458,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Optional<String> outage =
         retrier
             .findOutage()
-            .or(() -> inputCheckOutagesBySource.values().stream().findFirst())
+            .or(inputChecker::findOutage)
             .or(context.platform().objects()::findOutage);
     if (current == null)
       return new AttemptMetrics(

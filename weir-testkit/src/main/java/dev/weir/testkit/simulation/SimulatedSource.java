@@ -85,6 +85,20 @@ public final class SimulatedSource<T> implements Source<T> {
   }
 
   @Override
+  public Optional<Map<Integer, Long>> fetchEndOffsets(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return service.callServer(
+        "list",
+        "end offsets",
+        () -> {
+          Map<Integer, Long> endOffsets = new TreeMap<>();
+          for (PartitionPosition saved : savedPositions)
+            endOffsets.put(saved.partition(), getReadableEndOffset(saved.partition()));
+          return Optional.of(endOffsets);
+        });
+  }
+
+  @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
     service.callServer("open", positions, () -> true);

@@ -28,6 +28,7 @@ final class AddedPartitionTest {
   private static final int RECORDS_PER_SECOND = 10;
 
   enum Fault {
+    NONE,
     WORKER_LOSS,
     COORDINATOR_LOSS,
     RESTART_OF_ALL,
@@ -41,6 +42,7 @@ final class AddedPartitionTest {
 
   private final CopyingCluster run = new CopyingCluster(2);
   private List<String> workersWithoutDiscovery = List.of();
+  private boolean isReaderCutOff;
 
   @Test
   void addsSuccessorBeforeTheEndOfTheLastPartitionIsSaved() {
@@ -101,7 +103,7 @@ final class AddedPartitionTest {
           assertThat(run.output.getPublications())
               .map(publication -> publication.commit().offsets())
               .filteredOn(offsets -> !offsets.containsKey("1"))
-              .allMatch(offsets -> offsets.get("0") <= endOffset + 7 * RECORDS_PER_SECOND);
+              .allMatch(offsets -> offsets.get("0") <= endOffset);
         });
   }
 
@@ -137,18 +139,33 @@ final class AddedPartitionTest {
         });
   }
 
+  /** No check can follow the last records before the outage, so only those wait for its end. */
   @Test
-  void publishesWhatWasReadBeforeAnOutageOfTheSource() {
+  void publishesWhatWasCheckedBeforeAnOutageOfTheSource() {
     runJob(
         () -> {
-          startOutage("objects", Duration.ofSeconds(20));
-          run.sleepFor(Duration.ofSeconds(3));
           long endOffset = run.input.getReadableEndOffset(0);
-          run.sleepFor(Duration.ofSeconds(1));
+          run.sleepFor(Duration.ofSeconds(2));
           startOutage("source", Duration.ofMinutes(1));
           run.sleepFor(Duration.ofSeconds(50));
-
           assertThat(countRows()).isGreaterThanOrEqualTo(endOffset);
+          run.waitForRows(1000);
+        });
+  }
+
+  /** The reader opens without the source, as Kafka's does, and then reads nothing. */
+  @Test
+  void stopsWhileTheLastCheckpointWaitsForAnUnreachableSource() {
+    interceptReader(
+        "readRecords", (_, original) -> isReaderCutOff ? ReadStatus.FETCHING : original.call());
+    interceptDiscovery(false);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(3));
+          isReaderCutOff = true;
+          run.sendRequest(control -> control.stopJob(CopyingCluster.JOB_NAME));
+          run.waitForStatus(job -> job.state() == JobState.STOPPED);
         });
   }
 
@@ -194,7 +211,7 @@ final class AddedPartitionTest {
           isPaused.set(true);
           run.sleepFor(Duration.ofSeconds(1));
           endOffset.set(1000);
-          run.sleepFor(Duration.ofSeconds(2));
+          run.sleepFor(Duration.ofSeconds(6)); // One periodic check follows the records.
           workersWithoutDiscovery = WORKERS;
           run.sleepFor(Duration.ofSeconds(20));
           isPaused.set(false);
@@ -238,6 +255,7 @@ final class AddedPartitionTest {
 
   private void injectFault(Fault fault) {
     switch (fault) {
+      case NONE -> {}
       case WORKER_LOSS -> WORKERS.forEach(node -> run.cluster.restartNode(node, OUTAGE));
       case COORDINATOR_LOSS -> COORDINATORS.forEach(node -> run.cluster.restartNode(node, OUTAGE));
       case RESTART_OF_ALL -> NODES.forEach(node -> run.cluster.restartNode(node, OUTAGE));

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 
@@ -66,6 +67,12 @@ public final class FollowingSource<T> implements Source<T> {
       List<PartitionPosition> savedPositions, IntUnaryOperator taskByPartition) throws IOException {
     rows.checkReachable(listRowPositions(savedPositions), taskByPartition);
     commits.checkReachable(listEarliestCommit(savedPositions));
+  }
+
+  @Override
+  public Optional<Map<Integer, Long>> fetchEndOffsets(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return rows.fetchEndOffsets(listRowPositions(savedPositions));
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.weir.connectors.kafka.source;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
@@ -11,6 +10,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which batches of one fetch response are aborted. The broker lists each aborted transaction
@@ -22,13 +22,28 @@ final class AbortedTransactions {
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> abortedProducerIds = new HashSet<>();
 
-  AbortedTransactions(List<AbortedTransaction> transactions) {
-    laterTransactions.addAll(transactions);
+  private Set<Long> passedProducerIds = Set.of();
+
+  AbortedTransactions(@Nullable List<AbortedTransaction> transactions) {
+    if (transactions != null) laterTransactions.addAll(transactions);
   }
 
   static AbortedTransactions listTransactions(PartitionData result) {
-    return new AbortedTransactions(
-        Objects.requireNonNullElse(result.abortedTransactions(), List.of()));
+    return new AbortedTransactions(result.abortedTransactions());
+  }
+
+  /**
+   * Takes the header of the next batch, and returns the producers whose aborted transactions are
+   * open after it. Any marker ends its producer's transaction. It must be the only method that is
+   * used.
+   */
+  Set<Long> passBatch(long producerId, boolean isControl, long nextOffset) {
+    if (laterTransactions.isEmpty() && passedProducerIds.isEmpty()) return passedProducerIds;
+    beginTransactions(nextOffset);
+    if (isControl) abortedProducerIds.remove(producerId);
+    if (!abortedProducerIds.equals(passedProducerIds))
+      passedProducerIds = Set.copyOf(abortedProducerIds);
+    return passedProducerIds;
   }
 
   /** Takes the next batch, and returns false if it is a marker or aborted. */

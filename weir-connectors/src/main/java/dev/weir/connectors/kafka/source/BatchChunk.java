@@ -25,6 +25,7 @@ final class BatchChunk implements RecordChunk {
   private final ArrayPool arrays;
   private final DecompressionBuffer decompressionBuffer;
   private final @Nullable AbortedTransactions abortedTransactions;
+  private final AbortedTransactions headerAborts;
   private int nextBatchIndex;
 
   // The open batch, if unreadRecordCount > 0.
@@ -51,6 +52,7 @@ final class BatchChunk implements RecordChunk {
     records = arrays.acquireArray(length);
     source.get(source.position(), records, 0, length);
     batches = ByteBuffer.wrap(records, 0, length);
+    headerAborts = new AbortedTransactions(transactions);
     abortedTransactions =
         transactions == null || transactions.isEmpty()
             ? null
@@ -198,7 +200,7 @@ final class BatchChunk implements RecordChunk {
     int endIndex = index + BatchHeader.getBatchBytes(batches, index);
     baseOffset = BatchHeader.getBaseOffset(batches, index);
     batchNextOffset = BatchHeader.getNextOffset(batches, index);
-    batchId = BatchId.readHeader(batches, index);
+    batchId = BatchId.readHeader(batches, index, headerAborts);
     CRC32C crc = new CRC32C();
     int crcStartIndex = index + BatchHeader.ATTRIBUTES_INDEX;
     crc.update(batches.array(), crcStartIndex, endIndex - crcStartIndex);

@@ -14,7 +14,8 @@ import java.nio.ByteBuffer;
  */
 record BatchRange(int lengthBytes, long nextOffset, BatchId lastBatch, int incompleteBatchBytes) {
   /** Scans the headers in {@code bytes}, which were fetched at {@code position}, up to its end. */
-  static BatchRange scanBatches(ByteBuffer bytes, ReadPosition position) {
+  static BatchRange scanBatches(
+      ByteBuffer bytes, ReadPosition position, AbortedTransactions aborts) {
     int index = bytes.position();
     long nextOffset = position.getOffset();
     BatchId lastBatch = position.getLastBatch();
@@ -33,7 +34,7 @@ record BatchRange(int lengthBytes, long nextOffset, BatchId lastBatch, int incom
         throw createCorrupt(position, nextOffset, "its offsets are out of order");
       }
       nextOffset = BatchHeader.getNextOffset(bytes, index);
-      lastBatch = BatchId.readHeader(bytes, index);
+      lastBatch = BatchId.readHeader(bytes, index, aborts);
       index += batchBytes;
     }
     return new BatchRange(index - bytes.position(), nextOffset, lastBatch, incompleteBatchBytes);

@@ -12,9 +12,10 @@ final class ConsumedBatches {
   private final Map<Integer, Long> connectionCountsByPartition = new HashMap<>();
 
   /** {@code connectionCount} is that at the arrival of the batch, which may have been buffered. */
-  void recordBatch(int partition, RecordBatch batch, long connectionCount) {
+  void recordBatch(
+      int partition, RecordBatch batch, AbortedTransactions aborts, long connectionCount) {
     connectionCountsByPartition.put(partition, connectionCount);
-    getBatchesByLastOffset(partition).put(batch.lastOffset(), BatchId.identifyBatch(batch));
+    getBatchesByLastOffset(partition).put(batch.lastOffset(), BatchId.identifyBatch(batch, aborts));
   }
 
   /**
@@ -24,7 +25,7 @@ final class ConsumedBatches {
     Map.Entry<Long, BatchId> entry = getBatchesByLastOffset(partition).ceilingEntry(offset);
     return entry != null && entry.getValue().leaderEpoch() == leaderEpoch
         ? entry.getValue()
-        : new BatchId(leaderEpoch, BatchId.NO_CHECKSUM);
+        : new BatchId(leaderEpoch, BatchId.NO_CHECKSUM, null);
   }
 
   /** Returns the number of connections that preceded the partition's last batch. */

@@ -358,7 +358,9 @@ final class ConsumerFetcher extends Fetcher {
     // The consumer accepts a longer log of an earlier epoch.
     divergenceCheck.verifyPosition(getVerifiedMetadata(), position);
     divergenceCheck.verifyChecksums(
-        getVerifiedMetadata(), position, consumedBatches.getConnectionCount(position.partition()));
+        getVerifiedMetadata(),
+        queue.getFetchPosition(),
+        consumedBatches.getConnectionCount(position.partition()));
     Objects.requireNonNull(verifiersByQueue.get(queue))
         .verifyRecords(queue.getFetchPosition(), records, next.offset());
     stallDetector.recordFetch(queue.getFetchPosition().getPartition());

@@ -89,17 +89,23 @@ final class DecompressionLimit {
     Iterator<?> batches = (Iterator<?>) readField(fetch, "batches");
     // A paused partition's fetch is queued again.
     if (batches instanceof LimitedBatches) return;
-    writeField(fetch, "batches", new LimitedBatches(batches, partition));
-    resultListener.accept(
-        partition, (FetchResponseData.PartitionData) readField(fetch, "partitionData"));
+    FetchResponseData.PartitionData result =
+        (FetchResponseData.PartitionData) readField(fetch, "partitionData");
+    writeField(
+        fetch,
+        "batches",
+        new LimitedBatches(batches, partition, AbortedTransactions.listTransactions(result)));
+    resultListener.accept(partition, result);
   }
 
   private final class LimitedBatches implements Iterator<Object> {
     private final long connectionCount = connectionCounter.getAsLong();
     private final Iterator<?> batches;
+    private final AbortedTransactions aborts;
     private final TopicPartition partition;
 
-    LimitedBatches(Iterator<?> batches, TopicPartition partition) {
+    LimitedBatches(Iterator<?> batches, TopicPartition partition, AbortedTransactions aborts) {
+      this.aborts = aborts;
       this.batches = batches;
       this.partition = partition;
     }
@@ -112,7 +118,7 @@ final class DecompressionLimit {
     @Override
     public Object next() {
       RecordBatch batch = (RecordBatch) batches.next();
-      consumedBatches.recordBatch(partition.partition(), batch, connectionCount);
+      consumedBatches.recordBatch(partition.partition(), batch, aborts, connectionCount);
       if (!batch.isCompressed()) return batch;
       return Proxy.newProxyInstance(
           RecordBatch.class.getClassLoader(),

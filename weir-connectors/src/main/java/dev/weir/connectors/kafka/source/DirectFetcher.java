@@ -340,7 +340,7 @@ final class DirectFetcher extends Fetcher {
       if (FetchResponse.recordsSize(result) > 0) {
         divergenceCheck.verifyChecksums(
             describeReplica(partition),
-            partition.position.toPosition(),
+            partition.position,
             client.countConnections(Objects.requireNonNull(partition.replica).node));
       }
       boolean hasBatches = partition.queueBatches(result, memory);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -17,7 +18,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
  * A leader that is asked for the end of an epoch that it never had answers for an earlier one, so
  * both the epoch and the offset of its answer are compared. A broker before Kafka 4 may lose the
  * end of its log in a crash and keep its epoch, so the checksum of that record's batch is compared
- * too.
+ * too. So are the outcomes of the transactions that were open there, whose markers lie beyond it.
  */
 final class DivergenceCheck {
   /** The log of the leader of {@code leaderEpoch} has {@code recordEpoch} up to an offset. */
@@ -42,23 +43,34 @@ final class DivergenceCheck {
    *
    * @param connectionCount differs from that of the last call if the reader has reconnected since
    */
-  void verifyChecksums(TopicMetadata metadata, KafkaPosition position, long connectionCount)
+  void verifyChecksums(TopicMetadata metadata, ReadPosition fetchPosition, long connectionCount)
       throws IOException {
-    int partition = position.partition();
+    int partition = fetchPosition.getPartition();
     Leader leader = inspector.getLeader(metadata, partition);
     Session session = new Session(leader.broker().id(), leader.epoch(), connectionCount);
     if (session.equals(verifiedSessionsByPartition.get(partition))) return;
-    verifyChecksum(metadata, partition, position.offset(), position.lastBatch());
-    verifyChecksum(metadata, partition, position.endOffset(), position.endBatch());
+    KafkaPosition position = fetchPosition.toPosition();
+    verifyBatch(metadata, fetchPosition, position.offset(), position.lastBatch());
+    verifyBatch(metadata, fetchPosition, position.endOffset(), position.endBatch());
     verifiedSessionsByPartition.put(partition, session);
   }
 
-  private void verifyChecksum(TopicMetadata metadata, int partition, long offset, BatchId expected)
+  private void verifyBatch(
+      TopicMetadata metadata, ReadPosition position, long offset, BatchId expected)
       throws IOException {
     if (expected.checksum() == BatchId.NO_CHECKSUM) return;
-    long checksum = inspector.identifyPrecedingBatch(metadata, partition, offset).checksum();
-    if (checksum != BatchId.NO_CHECKSUM && checksum != expected.checksum())
-      throw InputFailures.createTruncated(metadata.identity().topicName(), partition, offset);
+    String topicName = position.getTopicName();
+    int partition = position.getPartition();
+    BatchId actual = inspector.identifyPrecedingBatch(metadata, partition, offset);
+    if (actual.checksum() == BatchId.NO_CHECKSUM) return;
+    if (actual.checksum() != expected.checksum())
+      throw InputFailures.createTruncated(topicName, partition, offset);
+    Set<Long> expectedIds = expected.abortedProducerIds();
+    Set<Long> actualIds = actual.abortedProducerIds();
+    if (expectedIds == null || actualIds == null || actualIds.equals(expectedIds)) return;
+    // Compaction forgets an aborted transaction once it has removed its records.
+    if (!position.mayBeCompacted() || !expectedIds.containsAll(actualIds))
+      throw InputFailures.createChangedOutcome(topicName, partition, offset);
   }
 
   /** Halts if a new leader lacks a record below the end offset of a bounded position. */

@@ -46,6 +46,14 @@ final class InputFailures {
             .formatted(topicName, partition, offset));
   }
 
+  static JobHaltedException createChangedOutcome(String topicName, int partition, long offset) {
+    return new JobHaltedException(
+        ("Kafka topic %s partition=%d: a transaction with records below offset=%d has another outcome"
+                + " than when the job read it, so the log was truncated and Kafka has lost its marker;"
+                + " restore the log, or start a new job")
+            .formatted(topicName, partition, offset));
+  }
+
   static JobHaltedException createCorrupt(
       String topicName, int partition, long offset, String cause) {
     return new JobHaltedException(

@@ -2,7 +2,11 @@ package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.source.PartitionPosition;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read position, with all that is needed to detect that its log was replaced or truncated.
@@ -24,12 +28,17 @@ record KafkaPosition(
   static final long NO_END = Long.MAX_VALUE;
 
   /** The format and its version. The cluster id is last, because it may be any text. */
-  private static final String FORMAT_TAG = "kafka2";
+  private static final String FORMAT_TAG = "kafka3";
 
-  /** Version 1 lacks the three fields after the tag: both checksums, and the end's epoch. */
+  /** Version 2 lacks the two fields after the tag: the aborted producers of both batches. */
+  private static final String SECOND_FORMAT_TAG = "kafka2";
+
+  /** Version 1 also lacks the next three: both checksums, and the end's epoch. */
   private static final String FIRST_FORMAT_TAG = "kafka1";
 
-  private static final int FIELD_COUNT = 10;
+  private static final String UNKNOWN_PRODUCERS = "?";
+  private static final String NO_PRODUCERS = "-";
+  private static final int FIELD_COUNT = 12;
 
   /** Returns an unbounded position. */
   static KafkaPosition createUnbounded(
@@ -38,7 +47,7 @@ record KafkaPosition(
         topic,
         partition,
         offset,
-        new BatchId(leaderEpoch, BatchId.NO_CHECKSUM),
+        new BatchId(leaderEpoch, BatchId.NO_CHECKSUM, null),
         NO_END,
         NO_EPOCH,
         BatchId.UNKNOWN);
@@ -48,21 +57,24 @@ record KafkaPosition(
     String[] fields =
         position
             .details()
-            .replaceFirst("^" + FIRST_FORMAT_TAG + " ", FORMAT_TAG + " -1 -1 -1 ")
+            .replaceFirst("^" + FIRST_FORMAT_TAG + " ", SECOND_FORMAT_TAG + " -1 -1 -1 ")
+            .replaceFirst("^" + SECOND_FORMAT_TAG + " ", FORMAT_TAG + " ? ? ")
             .split(" ", FIELD_COUNT);
     if (fields.length != FIELD_COUNT || !fields[0].equals(FORMAT_TAG)) {
       throw createFormatFailure(position);
     }
     try {
-      long endOffset = Long.parseLong(fields[5]);
+      long endOffset = Long.parseLong(fields[7]);
       return new KafkaPosition(
-          new TopicIdentity(fields[9], fields[7], Uuid.fromString(fields[8])),
+          new TopicIdentity(fields[11], fields[9], Uuid.fromString(fields[10])),
           position.partition(),
           position.offset(),
-          new BatchId(Integer.parseInt(fields[4]), Long.parseLong(fields[1])),
+          new BatchId(
+              Integer.parseInt(fields[6]), Long.parseLong(fields[3]), parseProducers(fields[1])),
           endOffset < 0 ? NO_END : endOffset,
-          Integer.parseInt(fields[6]),
-          new BatchId(Integer.parseInt(fields[3]), Long.parseLong(fields[2])));
+          Integer.parseInt(fields[8]),
+          new BatchId(
+              Integer.parseInt(fields[5]), Long.parseLong(fields[4]), parseProducers(fields[2])));
     } catch (IllegalArgumentException _) {
       throw createFormatFailure(position);
     }
@@ -73,6 +85,8 @@ record KafkaPosition(
         String.join(
             " ",
             FORMAT_TAG,
+            formatProducers(lastBatch.abortedProducerIds()),
+            formatProducers(endBatch.abortedProducerIds()),
             Long.toString(lastBatch.checksum()),
             Long.toString(endBatch.checksum()),
             Integer.toString(endBatch.leaderEpoch()),
@@ -97,6 +111,24 @@ record KafkaPosition(
 
   boolean isBounded() {
     return endOffset != NO_END;
+  }
+
+  private static @Nullable Set<Long> parseProducers(String text) {
+    return switch (text) {
+      case UNKNOWN_PRODUCERS -> null;
+      case NO_PRODUCERS -> Set.of();
+      default ->
+          Arrays.stream(text.split(",", -1))
+              .map(Long::valueOf)
+              .collect(Collectors.toUnmodifiableSet());
+    };
+  }
+
+  private static String formatProducers(@Nullable Set<Long> producerIds) {
+    if (producerIds == null) return UNKNOWN_PRODUCERS;
+    return producerIds.isEmpty()
+        ? NO_PRODUCERS
+        : producerIds.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   private static JobHaltedException createFormatFailure(PartitionPosition position) {

@@ -29,6 +29,7 @@ final class KafkaReader<T> implements SourceReader<T> {
           MemoryBudget.IDLE_MILLIS / 5, TimeUnit.MILLISECONDS, Runnable::run);
 
   private final Fetcher fetcher;
+  private final EndProbe endProbe;
   private final RecordGroup<T> group;
   private final @Nullable PartitionQueue[] queuesByPartition;
 
@@ -46,7 +47,8 @@ final class KafkaReader<T> implements SourceReader<T> {
   /** The last schema look-up whose end notifies the listener. */
   private @Nullable CompletableFuture<?> observedLookup;
 
-  KafkaReader(Fetcher fetcher, RecordGroup<T> group) {
+  KafkaReader(Fetcher fetcher, EndProbe endProbe, RecordGroup<T> group) {
+    this.endProbe = endProbe;
     this.fetcher = fetcher;
     this.group = group;
     int maxPartition =
@@ -139,9 +141,10 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public Optional<Duration> findEndAge(int partition) {
-    return fetcher.confirmation.isInDoubt(partition, MonotonicTime.INSTANCE.milliseconds())
-        ? Optional.empty()
-        : getQueue(partition).findEndAge();
+    PartitionQueue queue = getQueue(partition);
+    return queue.hasNothingToRead()
+        ? endProbe.findEndAge(partition, queue.getReadPosition().getOffset())
+        : Optional.empty();
   }
 
   @Override
@@ -162,6 +165,7 @@ final class KafkaReader<T> implements SourceReader<T> {
 
   @Override
   public void close() {
+    endProbe.close();
     fetcher.close();
   }
 

@@ -184,6 +184,21 @@ public final class KafkaSource<T> implements Source<T> {
   }
 
   @Override
+  public Optional<Map<Integer, Long>> fetchEndOffsets(List<PartitionPosition> savedPositions)
+      throws IOException {
+    List<KafkaPosition> positions = decodePositions(savedPositions);
+    try (BrokerClient client = new BrokerClient(location, config)) {
+      TopicInspector inspector = new TopicInspector(client, location);
+      Map<Integer, Long> endOffsets =
+          new CommittedEndSearch(inspector, inspector.describeConfirmedTopic(positions))
+              .findEndOffsets(positions.stream().map(KafkaPosition::partition).toList());
+      for (KafkaPosition position : positions)
+        endOffsets.merge(position.partition(), position.endOffset(), Math::min);
+      return Optional.of(endOffsets);
+    }
+  }
+
+  @Override
   public Optional<OffsetListener> findOffsetListener() {
     return groupCommitter;
   }
@@ -228,7 +243,7 @@ public final class KafkaSource<T> implements Source<T> {
             : new ConsumerFetcher(
                 location, config, startPositions, memory, group.readsMessages(), dataListener);
     fetcher.startThread(gapPolicy);
-    return new KafkaReader<>(fetcher, group);
+    return new KafkaReader<>(fetcher, new EndProbe(location, config, startPositions), group);
   }
 
   private List<KafkaPosition> decodePositions(List<PartitionPosition> positions) {

@@ -82,6 +82,12 @@ public final class KafkaTableSource<T> implements Source<T> {
   }
 
   @Override
+  public Optional<Map<Integer, Long>> fetchEndOffsets(List<PartitionPosition> savedPositions)
+      throws IOException {
+    return topic.fetchEndOffsets(unwrapPositions(savedPositions));
+  }
+
+  @Override
   public Optional<OffsetListener> findOffsetListener() {
     return topic.findOffsetListener();
   }

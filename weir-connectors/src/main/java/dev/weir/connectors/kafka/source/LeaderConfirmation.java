@@ -1,6 +1,5 @@
 package dev.weir.connectors.kafka.source;
 
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,6 @@ final class LeaderConfirmation {
   static final long EXPIRY_MILLIS = 15_000;
 
   private @Nullable String cause;
-  private @Nullable Map<Integer, TopicMetadata.Leader> leadersByPartition;
   private long startMillis;
   private long lastMillis;
 
@@ -25,19 +23,6 @@ final class LeaderConfirmation {
     if (cause == null || nowMillis - lastMillis >= EXPIRY_MILLIS) startMillis = nowMillis;
     cause = metadata.unconfirmedCause();
     lastMillis = nowMillis;
-    leadersByPartition = metadata.leadersByPartition();
-  }
-
-  /**
-   * Returns whether a recent look-up has not confirmed the leaders, or lacks one of the partition's
-   * replicas. Such a partition may refuse its producer's records.
-   */
-  synchronized boolean isInDoubt(int partition, long nowMillis) {
-    if (leadersByPartition == null || nowMillis - lastMillis >= EXPIRY_MILLIS) return false;
-    TopicMetadata.Leader leader = leadersByPartition.get(partition);
-    return cause != null
-        || leader == null
-        || leader.inSyncReplicas().size() < leader.replicaCount();
   }
 
   /** Returns the time since the first unconfirmed look-up of an outage, or 0 without one. */

@@ -78,7 +78,7 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
     if (firstOffset > endOffset) return "";
     DivergenceCheck divergence = new DivergenceCheck(inspector);
     divergence.verifyPosition(metadata, position);
-    divergence.verifyChecksums(metadata, position, /* connectionCount= */ 0);
+    divergence.verifyChecksums(metadata, new ReadPosition(position), /* connectionCount= */ 0);
     LongSummaryStatistics times = new LongSummaryStatistics();
     for (long count = SAMPLE_OFFSET_COUNT; times.getCount() == 0; count *= 16) {
       if (count > MAX_SCANNED_OFFSET_COUNT) return "";

@@ -84,7 +84,8 @@ final class PartitionFetchState {
       return false;
     }
     ByteBuffer bytes = records.buffer();
-    BatchRange range = BatchRange.scanBatches(bytes, position);
+    BatchRange range =
+        BatchRange.scanBatches(bytes, position, AbortedTransactions.listTransactions(result));
     nextBatchBytes = range.incompleteBatchBytes();
     if (range.lengthBytes() == 0) {
       return false;

@@ -3,7 +3,6 @@ package dev.weir.connectors.kafka.source;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.connectors.kafka.MonotonicTime;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -280,18 +279,7 @@ final class PartitionQueue {
         end.awaitsTransaction());
   }
 
-  /** Returns the time since a broker reported an end that the task has reached. */
-  Optional<Duration> findEndAge() {
-    LogEnd end = logEnd;
-    return hasNothingToRead()
-            && end.offset() != EndOffset.UNKNOWN_OFFSET
-            && !end.awaitsTransaction()
-        ? Optional.of(
-            Duration.ofMillis(MonotonicTime.INSTANCE.milliseconds() - end.observedMillis()))
-        : Optional.empty();
-  }
-
-  private boolean hasNothingToRead() {
+  boolean hasNothingToRead() {
     return !hasBacklog && failure == null && isEmpty();
   }
 

@@ -26,6 +26,10 @@ final class ReadPosition {
     gapPolicy = newGapPolicy;
   }
 
+  boolean mayBeCompacted() {
+    return !gapPolicy.equals(GapPolicy.NO_GAPS);
+  }
+
   boolean allowsGap(long firstOffset) {
     return gapPolicy.allowsGap(start.partition(), firstOffset);
   }

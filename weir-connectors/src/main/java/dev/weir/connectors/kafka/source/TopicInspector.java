@@ -352,7 +352,9 @@ final class TopicInspector {
                             + partition
                             + ": "
                             + InputFailures.describeMissingBatch(offset - 1)));
-    return batch.baseOffset() < offset ? BatchId.identifyBatch(batch) : BatchId.UNKNOWN;
+    return batch.baseOffset() < offset
+        ? BatchId.identifyBatch(batch, AbortedTransactions.listTransactions(result))
+        : BatchId.UNKNOWN;
   }
 
   static Optional<RecordBatch> findFirstBatch(FetchResponseData.PartitionData result) {
@@ -482,22 +484,65 @@ final class TopicInspector {
   /** Returns the end of {@code epoch}. Both of its fields are -1 if the leader does not know it. */
   EpochEnd fetchEpochEnd(TopicMetadata metadata, int partition, int epoch) throws IOException {
     Leader leader = getLeader(metadata, partition);
-    OffsetForLeaderPartition query =
-        new OffsetForLeaderPartition()
-            .setPartition(partition)
-            .setCurrentLeaderEpoch(leader.epoch())
-            .setLeaderEpoch(epoch);
-    OffsetForLeaderTopicCollection queries = new OffsetForLeaderTopicCollection();
-    queries.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(List.of(query)));
+    return Objects.requireNonNull(
+        fetchEpochEnds(leader.broker(), List.of(createEpochQuery(leader, partition, epoch)))
+            .get(partition));
+  }
+
+  /**
+   * Returns the end of each leader's log, including records above the high watermark. A server that
+   * does not know the end of its own epoch gives the high watermark.
+   */
+  Map<Integer, Long> listLogEnds(TopicMetadata metadata, Collection<Integer> partitions)
+      throws IOException {
+    Map<Node, List<OffsetForLeaderPartition>> queriesByBroker = new HashMap<>();
+    for (int partition : partitions) {
+      Leader leader = getLeader(metadata, partition);
+      if (leader.epoch() == KafkaPosition.NO_EPOCH) continue;
+      queriesByBroker
+          .computeIfAbsent(leader.broker(), _ -> new ArrayList<>())
+          .add(createEpochQuery(leader, partition, leader.epoch()));
+    }
+    Map<Integer, Long> offsets = new HashMap<>();
+    for (Map.Entry<Node, List<OffsetForLeaderPartition>> entry : queriesByBroker.entrySet()) {
+      fetchEpochEnds(entry.getKey(), entry.getValue())
+          .forEach(
+              (partition, end) -> {
+                if (end.offset() >= 0) offsets.put(partition, end.offset());
+              });
+    }
+    offsets.putAll(
+        listHighWatermarks(
+            metadata,
+            partitions.stream().filter(partition -> !offsets.containsKey(partition)).toList()));
+    return offsets;
+  }
+
+  private static OffsetForLeaderPartition createEpochQuery(
+      Leader leader, int partition, int epoch) {
+    return new OffsetForLeaderPartition()
+        .setPartition(partition)
+        .setCurrentLeaderEpoch(leader.epoch())
+        .setLeaderEpoch(epoch);
+  }
+
+  private Map<Integer, EpochEnd> fetchEpochEnds(Node broker, List<OffsetForLeaderPartition> queries)
+      throws IOException {
+    OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
+    topics.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(queries));
     OffsetsForLeaderEpochResponse response =
         client.executeRequest(
-            leader.broker(),
-            OffsetsForLeaderEpochRequest.Builder.forConsumer(queries),
+            broker,
+            OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
             OffsetsForLeaderEpochResponse.class,
             REQUEST_TIMEOUT);
-    EpochEndOffset result = response.data().topics().iterator().next().partitions().getFirst();
-    checkErrorCode(result.errorCode());
-    return new EpochEnd(result.leaderEpoch(), result.endOffset());
+    Map<Integer, EpochEnd> endsByPartition = new HashMap<>();
+    for (EpochEndOffset result : response.data().topics().iterator().next().partitions()) {
+      checkErrorCode(result.errorCode());
+      endsByPartition.put(
+          result.partition(), new EpochEnd(result.leaderEpoch(), result.endOffset()));
+    }
+    return endsByPartition;
   }
 
   private void checkErrorCode(short errorCode) throws IOException {

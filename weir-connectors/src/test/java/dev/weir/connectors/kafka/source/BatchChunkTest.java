@@ -176,7 +176,7 @@ final class BatchChunkTest {
       ByteBuffer response = ((MemoryRecords) result.records()).buffer();
       return new BatchChunk(
           response,
-          BatchRange.scanBatches(response, position).lengthBytes(),
+          BatchRange.scanBatches(response, position, new AbortedTransactions(null)).lengthBytes(),
           result.abortedTransactions(),
           MEMORY.arrays,
           buffer);

@@ -16,9 +16,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -40,6 +46,7 @@ final class FencedBrokerInputTest {
   private static TestTopic topic;
   private static TestTopic recreatedTopic;
   private static TestTopic newTopic;
+  private static TestTopic underReplicatedTopic;
   private static Source<String> extendedSource;
   private static List<PartitionPosition> positionsBeforeExtension;
   private static Source<String> boundedTable;
@@ -65,6 +72,7 @@ final class FencedBrokerInputTest {
       boundedTable =
           TestTopic.createTable(extendedSource.describeLocation(), "direct", "bounded", "true");
       tablePositions = boundedTable.discoverPartitions(List.of());
+      underReplicatedTopic = createUnderReplicatedTopic(admin);
     }
     for (String readerName : READER_NAMES) {
       ReaderDriver driver =
@@ -85,6 +93,36 @@ final class FencedBrokerInputTest {
     }
   }
 
+  /** Broker 1 is alone in sync, because a throttle keeps its new follower behind. */
+  private static TestTopic createUnderReplicatedTopic(Admin admin) throws Exception {
+    TestTopic created = new TestTopic(cluster.getAddress(0), admin);
+    created.createTopic(
+        new NewTopic(created.name, Map.of(0, List.of(1)))
+            .configs(Map.of("leader.replication.throttled.replicas", "*")));
+    ConfigEntry rate = new ConfigEntry("leader.replication.throttled.rate", "1");
+    admin
+        .incrementalAlterConfigs(
+            Map.of(
+                new ConfigResource(ConfigResource.Type.BROKER, "1"),
+                List.of(new AlterConfigOp(rate, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    created.appendValues(0, generateValues("x".repeat(500_000), 10));
+    admin
+        .alterPartitionReassignments(
+            Map.of(
+                new TopicPartition(created.name, 0),
+                Optional.of(new NewPartitionReassignment(List.of(1, 0)))))
+        .all()
+        .get();
+    created.waitForDescription(
+        description -> description.partitions().get(0).replicas().size() == 2);
+    // Broker 1 applies the controller's log in order, so it then knows the new replica too.
+    TestTopic later = new TestTopic(cluster.getAddress(0), admin);
+    later.createTopic(new NewTopic(later.name, Map.of(0, List.of(1))));
+    return created;
+  }
+
   @AfterAll
   static void stopCluster() throws IOException {
     RUNNING_DRIVERS.values().forEach(ReaderDriver::close);
@@ -96,6 +134,17 @@ final class FencedBrokerInputTest {
     Source<String> source = TestTopic.createSource(getLocation(topic), "direct", "bounded", "true");
     try (ReaderDriver driver = new ReaderDriver(source)) {
       assertThat(driver.readToEnd(0)).isEqualTo(RECORDS);
+    }
+  }
+
+  @Test
+  void takesEndOffsetsFromCurrentLeader() throws Exception {
+    for (Source<String> source :
+        List.of(
+            TestTopic.createSource(getLocation(topic), "direct"),
+            TestTopic.createTable(getLocation(topic), "direct"))) {
+      assertThat(source.fetchEndOffsets(source.discoverPartitions(List.of())))
+          .contains(Map.of(0, 20L));
     }
   }
 
@@ -166,6 +215,10 @@ final class FencedBrokerInputTest {
       assertThatThrownBy(() -> discoverPartitions(location + "?start=latest"))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("Cannot confirm that the metadata");
+      // A replica that is out of sync may have become an eligible leader.
+      assertThatThrownBy(() -> discoverPartitions(getLocation(underReplicatedTopic)))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("of the replicas [1, 0], [0] did not answer");
       assertThatThrownBy(() -> extendedSource.discoverPartitions(positionsBeforeExtension))
           .isInstanceOf(IOException.class)
           .hasMessageContaining("Cannot confirm that the metadata");

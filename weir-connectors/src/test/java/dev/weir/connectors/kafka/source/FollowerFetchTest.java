@@ -134,7 +134,7 @@ final class FollowerFetchTest {
 
     for (KafkaPosition lost :
         List.of(
-            position.withOffset(10, new BatchId(batch.leaderEpoch(), batch.checksum() ^ 1)),
+            position.withOffset(10, new BatchId(batch.leaderEpoch(), batch.checksum() ^ 1, null)),
             position.withOffset(30, batch))) {
       List<PartitionPosition> positions = List.of(lost.encodePosition(false));
       try (ReaderDriver driver = new ReaderDriver(createSource(1), positions)) {

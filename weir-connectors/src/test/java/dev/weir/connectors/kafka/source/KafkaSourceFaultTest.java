@@ -20,6 +20,7 @@ import dev.weir.servers.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,56 @@ final class KafkaSourceFaultTest {
   @AfterEach
   void closeDrivers() {
     openDrivers.forEach(ReaderDriver::close);
+  }
+
+  /** The paused follower stays in sync for some seconds, and holds the high watermark back. */
+  @Test
+  void confirmsNoEndWhileLeaderHasRecordsAboveHighWatermark() throws Exception {
+    topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(0, 1, 2))));
+    List<ReaderDriver> drivers = openDrivers(topic::createUnboundedSource, List.of());
+    for (ReaderDriver driver : drivers) {
+      ReaderDriver.waitUntil(
+          "the end is confirmed",
+          () -> driver.pollRecords(0).isEmpty() && driver.reader.findEndAge(0).isPresent());
+    }
+    try (var producer = topic.createProducer(Map.of("acks", "1", "enable.idempotence", false))) {
+      producer.partitionsFor(topic.name);
+      cluster.getBroker(2).pause();
+      topic.appendValues(producer, 0, List.of("held"));
+      long writtenNanos = System.nanoTime();
+      ReaderDriver.waitUntil(
+          "the record is read",
+          () -> {
+            List<ReaderDriver> waiting =
+                drivers.stream().filter(driver -> driver.pollRecords(0).isEmpty()).toList();
+            for (ReaderDriver driver : waiting) {
+              // The age is rounded to milliseconds.
+              Duration minAge = Duration.ofNanos(System.nanoTime() - writtenNanos).minusMillis(2);
+              assertThat(driver.reader.findEndAge(0).orElse(minAge)).isGreaterThanOrEqualTo(minAge);
+            }
+            return waiting.isEmpty();
+          });
+    } finally {
+      cluster.getBroker(2).resume();
+    }
+    topic.waitForDescription(description -> description.partitions().get(0).isr().size() == 3);
+  }
+
+  /** The leader is no majority of the replicas, so only the controller can confirm it. */
+  @Test
+  void findsEndsOfLeaderWhoseOnlyFollowerIsDown() throws Exception {
+    topic.createTopic(new NewTopic(topic.name, Map.of(0, List.of(0, 2))));
+    topic.appendValues(0, generateValues("value", 10));
+    Source<String> source = topic.createUnboundedSource("direct");
+    cluster.getBroker(2).pause();
+    try {
+      topic.waitForDescription(description -> description.partitions().get(0).isr().size() == 1);
+      assertThat(source.fetchEndOffsets(source.discoverPartitions(List.of())))
+          .contains(Map.of(0, 10L));
+    } finally {
+      cluster.getBroker(2).resume();
+    }
+    topic.waitForDescription(description -> description.partitions().get(0).isr().size() == 2);
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -317,6 +318,51 @@ final class KafkaSourceTest {
         ReaderDriver bounded = new ReaderDriver(boundedSource, boundedPositions)) {
       for (ReaderDriver driver : List.of(resumed, latest, bounded))
         assertHalts(() -> driver.readRecords(0, 1), "truncated below offset=1");
+    }
+  }
+
+  /**
+   * The second transaction holds the position before the marker of the first. The position is then
+   * edited as if it had been read from a log whose marker has the other outcome.
+   */
+  @ParameterizedTest
+  @CsvSource({"direct,true", "direct,false", "consumer,true", "consumer,false"})
+  void haltsIfTransactionBeforePositionHasAnotherOutcome(String readerName, boolean isCommitted)
+      throws Exception {
+    topic.createTopic(1);
+    Source<String> source = topic.createUnboundedSource(readerName);
+    PartitionPosition position;
+    try (var first = topic.createProducer(Map.of("transactional.id", topic.name + "-1"));
+        var second = topic.createProducer(Map.of("transactional.id", topic.name + "-2"));
+        ReaderDriver driver = new ReaderDriver(source)) {
+      for (var producer : List.of(first, second)) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        topic.appendValues(producer, 0, List.of("value"));
+      }
+      if (isCommitted) first.commitTransaction();
+      else first.abortTransaction();
+      driver.readToOffset(0, 1);
+      position = driver.reader.getPosition(0);
+      second.commitTransaction();
+    }
+    KafkaPosition saved = KafkaPosition.decodePosition(position);
+    BatchId batch = saved.lastBatch();
+    assertThat(batch.abortedProducerIds()).hasSize(isCommitted ? 0 : 1);
+    BatchId otherBatch =
+        new BatchId(batch.leaderEpoch(), batch.checksum(), isCommitted ? Set.of(0L) : Set.of());
+    PartitionPosition secondVersion =
+        new PartitionPosition(
+            0, 1, false, position.details().replaceFirst("kafka3 \\S+ \\S+", "kafka2"));
+
+    for (PartitionPosition intact : List.of(position, secondVersion)) {
+      try (ReaderDriver driver = new ReaderDriver(source, List.of(intact))) {
+        assertThat(driver.readToOffset(0, 4)).containsExactly("1=value");
+      }
+    }
+    try (ReaderDriver driver =
+        new ReaderDriver(source, List.of(saved.withOffset(1, otherBatch).encodePosition(false)))) {
+      assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
     }
   }
 

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptController {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration INPUT_CHECK_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WAKE_UP_TOLERANCE = Duration.ofMillis(10);
 
   private final JobContext job;
@@ -82,6 +83,7 @@ public final class AttemptController {
   private boolean isWakeUpScheduled;
   private long wakeUpNanos;
   private long nextCheckpoint;
+  private long requestedCheckpoint;
   private int lastAcknowledgerIndex;
   private int pendingTickCount;
   private List<Long> checkpointProgress = List.of();
@@ -215,6 +217,9 @@ public final class AttemptController {
         schedule.recordIntake(workerIndex, intake);
         if (schedule.isCaughtUp()) trace.recordCaughtUp(worker.getName(), nextCheckpoint);
       }
+      case Report.BarrierInjected barrier -> {
+        if (pending != null) pending.addBarrier(workerIndex, barrier, job.leader().getNanos());
+      }
       case Report.Acknowledged acknowledgement -> {
         if (pending != null
             && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos())) {
@@ -238,6 +243,7 @@ public final class AttemptController {
       case Report.LinkFailed failed ->
           listener.handleBrokenLink(worker, workers.get(failed.peerIndex()), failed.cause());
       case Report.InputChecked checked -> inputCheck.recordPass(checked);
+      case Report.EndsFetched ends -> inputCheck.recordEnds(ends);
       case Report.ErasureRefused refused ->
           Objects.requireNonNull(pending).getErasure().recordRefusal(refused.message());
       case Report.InputGrew _ -> listener.handleNewPartition();
@@ -271,23 +277,16 @@ public final class AttemptController {
 
   private void endTableLoadIfDue() {
     if (hasEndedTableLoad || workersWithTables.cardinality() < workers.size()) return;
-    if (!inputCheck.areTablesChecked()) {
-      inputCheck.requestExtraCheck();
-      return;
-    }
+    if (!inputCheck.checkTables()) return;
     hasEndedTableLoad = true;
     broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint, tableGenerations));
     schedule.requestCheckpoint(nextCheckpoint);
   }
 
   private void storeManifestIfDue() {
-    if (!isManifestDue) return;
-    if (findUncheckedSource().isPresent()) {
-      inputCheck.requestExtraCheck();
-      return;
-    }
+    if (pending == null || !inputCheck.checkWatermarks(pending) || !isManifestDue) return;
     isManifestDue = false;
-    storeManifest(Objects.requireNonNull(pending));
+    storeManifest(pending);
   }
 
   /** Returns a source for whose check the acknowledged checkpoint waits. */
@@ -314,6 +313,7 @@ public final class AttemptController {
 
   /** Triggers the next checkpoint as soon as possible. */
   public void requestCheckpoint() {
+    requestedCheckpoint = nextCheckpoint;
     schedule.requestCheckpoint(nextCheckpoint);
     advanceProtocol();
   }
@@ -370,10 +370,8 @@ public final class AttemptController {
     if (spec.erasure() == null) return ErasureGate.Status.WAITING;
     if (erasureGate == null || erasureGate.getGeneration() != spec.generation())
       erasureGate = new ErasureGate(spec.generation(), job.leader().getNanos());
-    if (!inputCheck.areSourcesCheckedSince(erasureGate.getStartNanos())) {
-      inputCheck.requestExtraCheck();
+    if (inputCheck.findEndOffsets(erasureGate.getStartNanos()).isEmpty())
       return ErasureGate.Status.WAITING;
-    }
     List<AttemptMetrics.InputSample> samples = getInputEnds().samples();
     return samples.size() < workers.size()
         ? ErasureGate.Status.WAITING
@@ -502,7 +500,13 @@ public final class AttemptController {
       return;
     }
     advanceProtocol();
-    if (pending != null
+    if (blocksRequestOnInput()) {
+      listener.handleFailure(
+          new Failure(
+              "Checkpoint %d cannot be checked for new partitions, and a command waits: %s"
+                  .formatted(nextCheckpoint - 1, findOutage().orElseThrow()),
+              0));
+    } else if (pending != null
         && !awaitsServer()
         && ++pendingTickCount > Timeouts.countTicks(CHECKPOINT_TIMEOUT)) {
       listener.handleFailure(
@@ -511,6 +515,19 @@ public final class AttemptController {
                   .formatted(nextCheckpoint - 1, Durations.formatDuration(CHECKPOINT_TIMEOUT)),
               0));
     }
+  }
+
+  /**
+   * Returns whether a command waits behind the check of an unreachable source. The next attempt
+   * reads nothing of that source, so its checkpoints need no check.
+   */
+  private boolean blocksRequestOnInput() {
+    return pending != null
+        && requestedCheckpoint >= nextCheckpoint - 1
+        && job.leader().getMillisSince(pending.getAcknowledgedNanos())
+            > INPUT_CHECK_TIMEOUT.toMillis()
+        && findUncheckedSource().isPresent()
+        && findOutage().isPresent();
   }
 
   private boolean awaitsServer() {

@@ -13,11 +13,13 @@ import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,8 @@ final class PendingCheckpoint {
   private final TriggeredErasure erasure;
   private final SortedMap<Integer, Report.Acknowledged> acknowledgements = new TreeMap<>();
   private final Map<String, Long> advanceNanosBySource = new TreeMap<>();
+  private final BitSet workersWithBarrier = new BitSet();
+  private long barrierNanos;
   private long acknowledgedNanos;
 
   PendingCheckpoint(
@@ -71,11 +75,25 @@ final class PendingCheckpoint {
     if (acknowledgement.checkpoint() != checkpoint
         || acknowledgements.putIfAbsent(workerIndex, acknowledgement) != null) return false;
     acknowledgedNanos = nowNanos;
-    acknowledgement
+    return acknowledgements.size() == workerCount;
+  }
+
+  /** Ignores a report for another checkpoint. */
+  void addBarrier(int workerIndex, Report.BarrierInjected barrier, long nowNanos) {
+    if (barrier.checkpoint() != checkpoint) return;
+    workersWithBarrier.set(workerIndex);
+    barrierNanos = nowNanos;
+    barrier
         .watermarkAgeNanosBySource()
         .forEach(
             (name, ageNanos) -> advanceNanosBySource.merge(name, nowNanos - ageNanos, Math::max));
-    return acknowledgements.size() == workerCount;
+  }
+
+  /** Returns a time after the barriers of all source tasks, once they have sent them. */
+  OptionalLong findBarrierNanos() {
+    return workersWithBarrier.cardinality() == workerCount
+        ? OptionalLong.of(barrierNanos)
+        : OptionalLong.empty();
   }
 
   /** Returns the latest time at which each unbounded stream's watermark may have advanced. */

@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether one partition is idle, and to which clock it may be raised.
  *
  * <p>Invariant: a clock of other partitions is adopted only if the input has confirmed this
  * partition's end after that clock's barrier. So no record becomes late that was in the log then.
+ * The timeout counts only time in which the input has confirmed the end without interruption.
  */
 final class IdleTracker {
   /** Exceeds the longest poll of a reader. An older confirmation means an unreachable input. */
@@ -23,6 +25,8 @@ final class IdleTracker {
   private long recordNanos;
   private long barrierNanos;
   private long confirmationNanos;
+  private @Nullable Long firstDoubtNanos;
+  private boolean hasConfirmedEnd;
   private boolean isAtEnd;
 
   /** Whether the partition was idle in the restored checkpoint, and has had no record since. */
@@ -35,20 +39,39 @@ final class IdleTracker {
     barrierNanos = nowNanos;
   }
 
-  /** Records a read that has found records, or may find some. */
+  /** Records a read that has found records, or may find some, as in an outage. */
   void recordBacklog(int recordCount, long nowNanos) {
     if (recordCount > 0) restartSilence(nowNanos);
-    isAtEnd = false;
+    recordDoubt(nowNanos);
+  }
+
+  /** Records a read that has found no record. {@code endAge} is absent if the end is in doubt. */
+  void recordEnd(Optional<Duration> endAge, long nowNanos) {
+    if (endAge.filter(age -> age.compareTo(MAX_CONFIRMATION_AGE) <= 0).isEmpty()) {
+      recordDoubt(nowNanos);
+      return;
+    }
+    long previousNanos = isAtEnd ? confirmationNanos : recordNanos;
+    confirmationNanos = nowNanos - endAge.orElseThrow().toNanos();
+    // Nothing is known of a time without reads, as in a pause of this process.
+    if (confirmationNanos - previousNanos > MAX_CONFIRMATION_AGE.toNanos()) recordDoubt(nowNanos);
+    isAtEnd = true;
+    hasConfirmedEnd = true;
   }
 
   /**
-   * Records a read that has found no record. {@code endAge} is absent if the end is in doubt. The
-   * producer may then have failed to write, so it gets the whole timeout again.
+   * The producer may have failed to write, so it gets the whole timeout again. A restored partition
+   * remains idle if its new reader confirms the end in time.
    */
-  void recordEnd(Optional<Duration> endAge, long nowNanos) {
-    isAtEnd = endAge.filter(age -> age.compareTo(MAX_CONFIRMATION_AGE) <= 0).isPresent();
-    if (isAtEnd) confirmationNanos = nowNanos - endAge.orElseThrow().toNanos();
-    else restartSilence(nowNanos);
+  private void recordDoubt(long nowNanos) {
+    if (firstDoubtNanos == null) firstDoubtNanos = nowNanos;
+    boolean isOpening =
+        remainsIdle
+            && !hasConfirmedEnd
+            && nowNanos - firstDoubtNanos <= MAX_CONFIRMATION_AGE.toNanos();
+    restartSilence(nowNanos);
+    remainsIdle = isOpening;
+    isAtEnd = false;
   }
 
   private void restartSilence(long nowNanos) {

@@ -47,6 +47,12 @@ final class WatermarkAdvanceTracker {
 
   /** Returns null if no watermark has advanced. */
   @Nullable Long findAdvanceNanos(List<PartitionState> partitions) {
+    // The clock of an idle partition may come from another source, so no end offset covers it.
+    if (partitions.stream()
+        .anyMatch(state -> state.idleness() == PartitionState.Idleness.ADVANCED)) {
+      recordAdvance();
+      endChangeNanos = clock.getAsLong();
+    }
     if (advanceNanos == null) return null;
     boolean arePositionsCovered =
         partitions.stream()

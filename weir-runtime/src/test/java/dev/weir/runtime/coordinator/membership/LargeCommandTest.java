@@ -64,7 +64,8 @@ class LargeCommandTest implements Connection {
     return new Command.CheckInput(
         ATTEMPT,
         List.of(new SourceSnapshot("input", Collections.nCopies(mebibyteCount, partition))),
-        0);
+        0,
+        false);
   }
 
   @Override

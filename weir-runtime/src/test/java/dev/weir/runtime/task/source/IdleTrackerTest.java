@@ -65,6 +65,35 @@ final class IdleTrackerTest {
     assertThat(tracker.isIdle(53 * SECOND)).isTrue();
   }
 
+  @Test
+  void timeoutStartsAgainAfterAnOutageInWhichTheReaderReportsFetching() {
+    confirmEnd(1, 1);
+    for (long second = 2; second <= 6; second++) tracker.recordBacklog(0, second * SECOND);
+    confirmEnd(7, 7);
+    assertThat(tracker.isIdle(7 * SECOND)).isFalse();
+    confirmEnd(9, 9);
+    assertThat(tracker.isIdle(9 * SECOND)).isTrue();
+  }
+
+  @Test
+  void timeoutStartsAgainAfterATimeWithoutReads() {
+    confirmEnd(1, 1);
+    confirmEnd(90, 90);
+    assertThat(tracker.isIdle(90 * SECOND)).isFalse();
+    confirmEnd(93, 93);
+    assertThat(tracker.isIdle(93 * SECOND)).isTrue();
+  }
+
+  @Test
+  void restoredPartitionRemainsIdleOnlyIfItsReaderOpensInTime() {
+    for (long seconds : new long[] {2, 90}) {
+      tracker = new IdleTracker(Duration.ofSeconds(3), true, 0);
+      for (long second = 0; second < seconds; second++) tracker.recordBacklog(0, second * SECOND);
+      confirmEnd(seconds, seconds);
+      assertThat(tracker.isIdle(seconds * SECOND)).isEqualTo(seconds == 2);
+    }
+  }
+
   private void confirmEnd(long confirmationSeconds, long nowSeconds) {
     Duration age = Duration.ofSeconds(nowSeconds - confirmationSeconds);
     tracker.recordEnd(Optional.of(age), nowSeconds * SECOND);

@@ -8,7 +8,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
-final class LeaderConfirmationTest {
+final class EndProbeTest {
   @Test
   void doubtsTheEndOfAPartitionThatLacksAReplicaOrALeader() {
     List<Node> brokers = List.of(new Node(1, "a", 1), new Node(2, "b", 1));
@@ -16,14 +16,16 @@ final class LeaderConfirmationTest {
         Map.of(
             0, new TopicMetadata.Leader(brokers.getFirst(), 0, brokers, 2),
             1, new TopicMetadata.Leader(brokers.getFirst(), 0, brokers.subList(0, 1), 2));
-    LeaderConfirmation confirmation = new LeaderConfirmation();
-    confirmation.recordLookup(
-        new TopicMetadata(
-            new TopicIdentity("cluster", "topic", Uuid.ONE_UUID), 3, brokers, leaders, null),
-        0);
+    TopicIdentity topic = new TopicIdentity("cluster", "topic", Uuid.ONE_UUID);
+    List<Integer> partitions = List.of(0, 1, 2);
 
-    assertThat(List.of(0, 1, 2))
-        .filteredOn(partition -> confirmation.isInDoubt(partition, 1))
-        .containsExactly(1, 2);
+    assertThat(
+            EndProbe.listHealthyPartitions(
+                new TopicMetadata(topic, 3, brokers, leaders, null), partitions))
+        .containsExactly(0);
+    assertThat(
+            EndProbe.listHealthyPartitions(
+                new TopicMetadata(topic, 3, brokers, leaders, "no quorum"), partitions))
+        .isEmpty();
   }
 }
