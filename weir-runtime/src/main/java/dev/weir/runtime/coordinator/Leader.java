@@ -316,8 +316,10 @@ final class Leader {
         if (failed.failure().haltCount() == 0) worker.recordFailedPreparation(context.getNanos());
         listPreparations().forEach(preparation -> preparation.handlePrepareFailed(failed));
       }
-      case Report.SubscribeReads renewal when worker != null ->
-          jobs.renewReadSubscription(worker, renewal);
+      case Report.SubscribeReads renewal when worker != null -> {
+        // Another leader may have published since, so the worker's answers must expire.
+        if (!isUnconfirmed()) jobs.renewReadSubscription(worker, renewal);
+      }
       case Report.StoreProbePassed passed when worker != null ->
           storeCheck.recordPass(worker, passed.roundNumber());
       case Report.ProbePassed passed when worker != null -> {
@@ -347,6 +349,11 @@ final class Leader {
       context.staleWrites().countRefusal(StaleWriteCounter.Boundary.ACKNOWLEDGEMENT);
   }
 
+  /** Returns whether the metadata store has not named this term for a while. */
+  private boolean isUnconfirmed() {
+    return context.getMillisSince(confirmationNanos) > UNCONFIRMED_STATUS_DELAY.toMillis();
+  }
+
   void handleClose(Connection connection, String cause) {
     context.workers().removeConnection(connection, cause);
   }
@@ -361,7 +368,7 @@ final class Leader {
   ClusterStatus buildStatus(ClusterStatus.CoordinatorStatus self, Optional<String> electionOutage) {
     return new ClusterStatus(
         true,
-        context.getMillisSince(confirmationNanos) > UNCONFIRMED_STATUS_DELAY.toMillis(),
+        isUnconfirmed(),
         getTerm(),
         context.platform().scheduler().getEpochMillis(),
         Stream.concat(Stream.of(self), context.workers().getStandbys().stream()).toList(),

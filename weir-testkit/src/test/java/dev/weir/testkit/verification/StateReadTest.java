@@ -117,14 +117,7 @@ final class StateReadTest {
         run -> {
           AccountReader reader = new AccountReader(run);
           ReadClient client = new ReadClient(run.cluster);
-          long account =
-              LongStream.range(0, 100)
-                  .filter(
-                      key ->
-                          client.sendRead("worker0", reader.createCall(key, 0)).orElseThrow()
-                              instanceof ReadResult.Answer)
-                  .findFirst()
-                  .orElseThrow();
+          long account = findAccountOfFirstWorker(reader, client);
           for (String coordinator : List.of("coordinator0", "coordinator1"))
             run.cluster.cutRoute(coordinator, "worker0", Duration.ofMinutes(1).toNanos());
           run.cluster.pauseNode("worker0", Duration.ofSeconds(4));
@@ -138,6 +131,40 @@ final class StateReadTest {
           run.loop.sleepFor(STEP_TIME.toNanos());
           assertRefusal(reader.readAccount("worker0", account, 0), Reason.UNAVAILABLE, "leader");
         });
+  }
+
+  @Test
+  void workerThatIsCutOffWithTheLeaderStopsAnswering() {
+    ScriptedRun.runSeeds(
+        createSettings(64 << 20),
+        run -> {
+          AccountReader reader = new AccountReader(run);
+          ReadClient client = new ReadClient(run.cluster);
+          long account = findAccountOfFirstWorker(reader, client);
+          long cutNanos = Duration.ofMinutes(1).toNanos();
+          List<String> zone = List.of(run.getLeaderName(), "worker0");
+          for (String node : zone) {
+            run.cluster.getService("metadata").startOutage(node, cutNanos);
+            for (String other : List.of("coordinator0", "coordinator1", "worker1", "worker2")) {
+              if (zone.contains(other)) continue;
+              run.cluster.cutRoute(node, other, cutNanos);
+              run.cluster.cutRoute(other, node, cutNanos);
+            }
+          }
+          run.loop.sleepFor(Duration.ofSeconds(20).toNanos());
+          assertRefusal(
+              client.sendRead("worker0", reader.createCall(account, 0)), Reason.UNAVAILABLE, "leader");
+        });
+  }
+
+  private static long findAccountOfFirstWorker(AccountReader reader, ReadClient client) {
+    return LongStream.range(0, 100)
+        .filter(
+            key ->
+                client.sendRead("worker0", reader.createCall(key, 0)).orElseThrow()
+                    instanceof ReadResult.Answer)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
