@@ -21,20 +21,26 @@ import org.jspecify.annotations.Nullable;
  * <p>A <em>fingerprint</em> has a time, and the count and digest of all committed records from the
  * first one that is not before that time up to the position. A log has only one such first record,
  * so a fingerprint never matches at two offsets, however often the records repeat.
+ *
+ * <p>One record whose time is far ahead moves that first record far back, where a mirror may not
+ * reach. The fingerprint then starts at a later record, which it names by a digest of its own,
+ * provided that no equal record precedes it.
  */
 record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
   private static final String FORMAT_TAG = "kafkarecords1";
+
+  /** Also has the digest of its first record. */
+  private static final String NAMED_START_TAG = "kafkarecords2";
 
   /** The fingerprint of a position that no record precedes. */
   private static final String LOG_START = FORMAT_TAG + " start";
 
   private static final Pattern FINGERPRINT_PATTERN =
-      Pattern.compile(FORMAT_TAG + " (\\d{1,19}) (\\d{1,18}) ([0-9a-f]{64})");
+      Pattern.compile(
+          "kafkarecords[12] (\\d{1,19}) (\\d{1,18}) ([0-9a-f]{64})(?: ([0-9a-f]{64}))?");
 
   /** The time is the latest among the first half of about this many offsets before the position. */
   private static final int SAMPLE_OFFSET_COUNT = 1024;
-
-  private static final long MAX_SCANNED_OFFSET_COUNT = 4 << 20;
 
   /** The timestamps, keys and values of records. Some mirrors add headers. */
   private static final class RecordDigest {
@@ -65,6 +71,12 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
       if (bytes != null) digest.update(bytes.duplicate());
     }
 
+    static String digestRecord(Record record) {
+      RecordDigest single = new RecordDigest();
+      single.addRecord(record);
+      return single.formatDigest();
+    }
+
     String formatDigest() {
       return HexFormat.of().formatHex(digest.digest());
     }
@@ -80,9 +92,9 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
     divergence.verifyPosition(metadata, position);
     divergence.verifyChecksums(metadata, new ReadPosition(position), /* connectionCount= */ 0);
     LongSummaryStatistics times = new LongSummaryStatistics();
+    long sampleOffset = endOffset;
     for (long count = SAMPLE_OFFSET_COUNT; times.getCount() == 0; count *= 16) {
-      if (count > MAX_SCANNED_OFFSET_COUNT) return "";
-      long sampleOffset = Math.max(firstOffset, endOffset - count);
+      sampleOffset = Math.max(firstOffset, endOffset - count);
       var _ =
           createSearch()
               .findRecord(
@@ -97,8 +109,31 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
         return firstOffset == 0 ? LOG_START : "";
     }
     if (times.getMax() < 0) return "";
-    long startOffset = findFirstOffset(partition, times.getMax(), endOffset);
-    if (startOffset == endOffset || endOffset - startOffset > MAX_SCANNED_OFFSET_COUNT) return "";
+    long time = times.getMax();
+    long startOffset = findFirstOffset(partition, time, endOffset);
+    if (startOffset == endOffset) return "";
+    if (startOffset < sampleOffset) {
+      RecordDigest first = new RecordDigest();
+      long namedOffset =
+          createSearch()
+              .findRecord(
+                  partition,
+                  sampleOffset,
+                  endOffset,
+                  record -> {
+                    if (record.timestamp() == time) first.addRecord(record);
+                    return first.recordCount > 0;
+                  });
+      String name = first.formatDigest();
+      if (findNamedRecord(partition, time, name, startOffset, namedOffset) == namedOffset)
+        return String.join(
+            " ", NAMED_START_TAG, describeRecords(partition, time, namedOffset, endOffset), name);
+    }
+    return FORMAT_TAG + " " + describeRecords(partition, time, startOffset, endOffset);
+  }
+
+  private String describeRecords(int partition, long time, long startOffset, long endOffset)
+      throws IOException {
     RecordDigest digest = new RecordDigest();
     var _ =
         createSearch()
@@ -110,13 +145,20 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
                   digest.addRecord(record);
                   return false;
                 });
-    return FORMAT_TAG
-        + " "
-        + times.getMax()
-        + " "
-        + digest.recordCount
-        + " "
-        + digest.formatDigest();
+    return time + " " + digest.recordCount + " " + digest.formatDigest();
+  }
+
+  /** Returns {@code endOffset} if no record in the range has that time and digest. */
+  private long findNamedRecord(
+      int partition, long time, String digest, long startOffset, long endOffset)
+      throws IOException {
+    return createSearch()
+        .findRecord(
+            partition,
+            startOffset,
+            endOffset,
+            record ->
+                record.timestamp() == time && RecordDigest.digestRecord(record).equals(digest));
   }
 
   /** Throws {@link ConfigurationException} unless this topic has the records of the fingerprint. */
@@ -145,10 +187,15 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
     int partition = saved.partition();
     long recordCount = Long.parseLong(fields.group(2));
     long endOffset = listOffset(partition, ListOffsetsRequest.LATEST_TIMESTAMP);
-    long startOffset = findFirstOffset(partition, Long.parseLong(fields.group(1)), endOffset);
+    long time = Long.parseLong(fields.group(1));
+    long startOffset = findFirstOffset(partition, time, endOffset);
     // An earlier record with that time may have been deleted.
-    if (startOffset == firstOffset && firstOffset > 0)
-      throw createRefusal(saved, "it has deleted the offsets below " + firstOffset);
+    boolean mayBeDeleted = startOffset == firstOffset && firstOffset > 0;
+    if (fields.group(4) != null) {
+      startOffset = findNamedRecord(partition, time, fields.group(4), startOffset, endOffset);
+      mayBeDeleted &= startOffset == endOffset;
+    }
+    if (mayBeDeleted) throw createRefusal(saved, "it has deleted the offsets below " + firstOffset);
     RecordDigest digest = new RecordDigest();
     long lastOffset =
         createSearch()
@@ -161,7 +208,9 @@ record MirrorPositions(TopicInspector inspector, TopicMetadata metadata) {
                   return digest.recordCount == recordCount;
                 });
     if (lastOffset == endOffset)
-      throw createRefusal(saved, "it ends before that position. An earlier backup may fit");
+      throw createRefusal(
+          saved,
+          "it ends before that position, or lacks the records there. An earlier backup may fit");
     if (!digest.formatDigest().equals(fields.group(3)))
       throw createRefusal(
           saved,

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A position continues in a mirror at exactly the same record, or is refused. */
 final class MirrorPositionsTest {
@@ -117,6 +118,36 @@ final class MirrorPositionsTest {
     assertThatThrownBy(() -> translateOffset(1500))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("partition=0 offset=1500", expectedMessage);
+  }
+
+  /** The time of record 10 is ahead of all others. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void findsPositionInMirrorWithOrWithoutAnEarlyRecordFromTheFuture(int firstMirroredIndex)
+      throws Exception {
+    List<Entry> entries =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                index ->
+                    new Entry(
+                        START_MILLIS + (index == 10 ? 1_800_000 : index / 10), "value" + index))
+            .toList();
+    appendEntries(original.createTopic(1), entries);
+    appendEntries(mirror.createTopic(1), entries.subList(firstMirroredIndex, 3000));
+
+    assertThat(translateOffset(2900)).isEqualTo(2900 - firstMirroredIndex);
+  }
+
+  @Test
+  void findsPositionInSecondCopyOfRecordsWithTheSameTimes() throws Exception {
+    List<Entry> entries =
+        IntStream.range(0, 4000)
+            .mapToObj(index -> new Entry(START_MILLIS + index % 2000, "value" + index % 2000))
+            .toList();
+    appendEntries(original.createTopic(1), entries);
+    appendEntries(mirror.createTopic(1), entries);
+
+    assertThat(translateOffset(3900)).isEqualTo(3900);
   }
 
   @Test
