@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param watermark the job watermark, up to which all timers have fired; null if it is infinite
  * @param advances the clock advances of idle partitions since the previous commit record, in order
  * @param erasures the keys erased since the previous commit record, in order
+ * @param isFinal whether the job has finished with this checkpoint, so that no row follows
  */
 public record CommitRecord(
     long checkpoint,
@@ -35,7 +36,36 @@ public record CommitRecord(
     @Nullable Boolean isComplete,
     @Nullable Long watermark,
     List<ClockAdvance> advances,
-    List<Erasure> erasures) {
+    List<Erasure> erasures,
+    boolean isFinal) {
+  /** Creates the record of a job that has not finished. */
+  public CommitRecord(
+      long checkpoint,
+      Map<String, Long> offsets,
+      Map<String, Long> startOffsets,
+      List<Integer> finished,
+      String jobId,
+      @Nullable String checkpointId,
+      long epoch,
+      @Nullable Boolean isComplete,
+      @Nullable Long watermark,
+      List<ClockAdvance> advances,
+      List<Erasure> erasures) {
+    this(
+        checkpoint,
+        offsets,
+        startOffsets,
+        finished,
+        jobId,
+        checkpointId,
+        epoch,
+        isComplete,
+        watermark,
+        advances,
+        erasures,
+        false);
+  }
+
   /** Creates a record without advances and erasures. */
   public CommitRecord(
       long checkpoint,
@@ -120,6 +150,7 @@ public record CommitRecord(
         List.copyOf(advancesByPosition.values()),
         Stream.concat(earlierRecords.stream(), Stream.of(this))
             .flatMap(record -> record.erasures().stream())
-            .toList());
+            .toList(),
+        isFinal);
   }
 }

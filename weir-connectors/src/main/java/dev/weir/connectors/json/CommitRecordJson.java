@@ -56,6 +56,7 @@ public final class CommitRecordJson {
       if (!commit.startOffsets().isEmpty())
         writeOffsets(generator, "start_offsets", commit.startOffsets());
       if (commit.isComplete() != null) generator.writeBooleanField("complete", commit.isComplete());
+      if (commit.isFinal()) generator.writeBooleanField("final", true);
       generator.writeStringField("job_id", commit.jobId());
       if (commit.checkpointId() != null)
         generator.writeStringField("checkpoint_id", commit.checkpointId());
@@ -128,6 +129,7 @@ public final class CommitRecordJson {
     String checkpointId = null;
     Long epoch = null;
     Boolean isComplete = null;
+    boolean isFinal = false;
     Long watermark = null;
     List<ClockAdvance> advances = List.of();
     List<Erasure> erasures = List.of();
@@ -143,6 +145,7 @@ public final class CommitRecordJson {
         case "advances" -> advances = parseAdvances(parser);
         case "erasures" -> erasures = parseErasures(parser);
         case "complete" -> isComplete = parseBoolean(parser);
+        case "final" -> isFinal = parseBoolean(parser);
         case "epoch" -> epoch = parseLong(parser);
         case "format_version" -> formatVersion = parseLong(parser);
         case "job_id" -> jobId = parseString(parser);
@@ -167,7 +170,8 @@ public final class CommitRecordJson {
         isComplete,
         watermark,
         advances,
-        erasures);
+        erasures,
+        isFinal);
   }
 
   private static List<Erasure> parseErasures(JsonParser parser) throws IOException {

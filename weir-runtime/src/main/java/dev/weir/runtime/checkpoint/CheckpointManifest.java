@@ -249,6 +249,7 @@ public record CheckpointManifest(
         predatesScans ? null : !(hasPendingKeys() && isScanned(sinkName)) && !mayLackChanges,
         predatesScans || isInfinite ? null : watermark,
         advances,
-        erasure == null ? List.of() : List.of(erasure));
+        erasure == null ? List.of() : List.of(erasure),
+        isInputFinished());
   }
 }

@@ -153,7 +153,9 @@ final class StateReadTest {
           }
           run.loop.sleepFor(Duration.ofSeconds(20).toNanos());
           assertRefusal(
-              client.sendRead("worker0", reader.createCall(account, 0)), Reason.UNAVAILABLE, "leader");
+              client.sendRead("worker0", reader.createCall(account, 0)),
+              Reason.UNAVAILABLE,
+              "leader");
         });
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.follow;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
@@ -20,8 +21,9 @@ import org.apache.kafka.common.TopicPartition;
  * What a follower needs of a commit record.
  *
  * @param watermark {@link EventTime#NO_CLOCK} if the record has none
+ * @param isFinal whether the followed job has finished
  */
-record FollowedCommit(long watermark, Map<String, RowPosition> positions) {
+record FollowedCommit(long watermark, boolean isFinal, Map<String, RowPosition> positions) {
   static final String FORMAT_NAME = "commit-record";
 
   /** Returns the offset before which {@code partition} has the rows up to this commit. */
@@ -52,9 +54,10 @@ record FollowedCommit(long watermark, Map<String, RowPosition> positions) {
         throws InvalidRecordException {
       byte[] json = Arrays.copyOfRange(bytes, offset, offset + length);
       try {
+        CommitRecord commit = CommitRecordJson.decodeCommit(json);
         return new FollowedCommit(
-            Objects.requireNonNullElse(
-                CommitRecordJson.decodeCommit(json).watermark(), EventTime.NO_CLOCK),
+            Objects.requireNonNullElse(commit.watermark(), EventTime.NO_CLOCK),
+            commit.isFinal(),
             CommitFields.parseFields(json).positions());
       } catch (IOException | JobHaltedException _) {
         throw new InvalidRecordException("it is not a commit record that this release reads");

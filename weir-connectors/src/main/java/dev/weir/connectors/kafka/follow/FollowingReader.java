@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Merges each partition's rows with the commit records.
  *
  * <p>Invariant: a row is passed on after the watermarks of all earlier commits, and before that of
- * its own. Its clock is therefore a function of the two logs, whatever the timing.
+ * its own. Its clock is therefore a function of the two logs, whatever the timing. A partition ends
+ * after the rows of a final commit.
  */
 final class FollowingReader<T> implements SourceReader<T> {
   /** Bounds one read, because a commit record is much larger than a row. */
@@ -47,7 +48,13 @@ final class FollowingReader<T> implements SourceReader<T> {
     for (int count = 0; count < MAX_COMMITS_PER_READ; count++) {
       if (cursor.commit == null) {
         ReadStatus status = cursor.reader.readRecords(0, 1, cursor);
-        if (cursor.commit == null) return status;
+        if (cursor.commit == null) {
+          // Passes trailing markers and no row, so that the position reaches the log's end.
+          if (status == ReadStatus.CAUGHT_UP) {
+            var _ = rows.readRecords(partition, 1, new RowLimit<>(0, consumer));
+          }
+          return status;
+        }
       }
       long endOffset = cursor.commit.getRowEndOffset(new TopicPartition(topicName, partition));
       long offset = rows.getPosition(partition).offset();
@@ -59,6 +66,7 @@ final class FollowingReader<T> implements SourceReader<T> {
         if (!limit.isReached && rows.getPosition(partition).offset() < endOffset)
           return status == ReadStatus.AVAILABLE ? status : ReadStatus.FETCHING;
       }
+      if (cursor.commit.isFinal()) return ReadStatus.FINISHED;
       consumer.acceptClock(cursor.commit.watermark());
       cursor.commit = null;
       cursor.position = cursor.reader.getPosition(0);

@@ -20,7 +20,8 @@ import java.util.function.IntUnaryOperator;
 /** One stream of another job's Kafka output. Its clock is the watermark of that job. */
 public final class FollowingSource<T> implements Source<T> {
   private final String topicName;
-  private final Source<T> rows;
+  private final KafkaSource<T> rows;
+  private final FollowedOutputCheck outputCheck;
   private final Source<FollowedCommit> commits;
 
   public FollowingSource(
@@ -31,12 +32,9 @@ public final class FollowingSource<T> implements Source<T> {
     topicName = options.getLocation().name();
     rows = new KafkaSource<>(options, config, format, arguments);
     if (rows.isBounded()) throw options.createError("follow", "it cannot be used with --bounded");
-    commits =
-        new KafkaSource<>(
-            options.createCommitOptions(FollowedCommit.FORMAT_NAME),
-            config,
-            new FollowedCommit.Format(),
-            arguments);
+    InputOptions commitOptions = options.createCommitOptions(FollowedCommit.FORMAT_NAME);
+    commits = new KafkaSource<>(commitOptions, config, new FollowedCommit.Format(), arguments);
+    outputCheck = new FollowedOutputCheck(commitOptions.getLocation(), config, topicName);
   }
 
   @Override
@@ -59,6 +57,7 @@ public final class FollowingSource<T> implements Source<T> {
     rows.discoverPartitions(listRowPositions(savedPositions)).stream()
         .skip(savedPositions.size())
         .forEach(start -> positions.add(new FollowPosition(start, commitStart).encodePosition()));
+    outputCheck.checkTopic(rows.getTopicId(listRowPositions(positions).getFirst()));
     return positions;
   }
 

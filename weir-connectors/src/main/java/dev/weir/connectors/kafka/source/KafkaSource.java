@@ -94,6 +94,11 @@ public final class KafkaSource<T> implements Source<T> {
     return location.toString();
   }
 
+  /** Returns the id of the topic that {@code position} belongs to. */
+  public String getTopicId(PartitionPosition position) {
+    return KafkaPosition.decodePosition(position).topic().topicId().toString();
+  }
+
   @Override
   public boolean isBounded() {
     return isBounded;

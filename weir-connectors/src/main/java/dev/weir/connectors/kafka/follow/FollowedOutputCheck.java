@@ -1,0 +1,62 @@
+package dev.weir.connectors.kafka.follow;
+
+import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
+import dev.weir.connectors.kafka.sink.commit.CommitLog;
+import dev.weir.connectors.kafka.sink.commit.RowPosition;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Checks that the offsets in the commit records are those of the followed topic. They are not for a
+ * mirror, or for the topic of another job. Thread-safe.
+ *
+ * <p>Invariant: it is part of each check for added partitions until it has passed, so no checkpoint
+ * saves a watermark from the commit records of other rows.
+ */
+final class FollowedOutputCheck {
+  private final KafkaLocation commits;
+  private final KafkaClientConfig config;
+  private final TopicPartition firstPartition;
+  private volatile boolean hasPassed;
+
+  FollowedOutputCheck(KafkaLocation commits, KafkaClientConfig config, String topicName) {
+    this.commits = commits;
+    this.config = config;
+    firstPartition = new TopicPartition(topicName, 0);
+  }
+
+  /** Blocks. It decides nothing before the first commit record. */
+  void checkTopic(String topicId) throws IOException {
+    if (hasPassed) return;
+    try (RetryingClient client = new RetryingClient(commits, config)) {
+      CommitLog log = new CommitLog(client, commits.name());
+      Optional<CommitEntry> last = log.findLastStableCommit();
+      if (last.isEmpty()) return;
+      // Only earlier records list a stream that the followed job has removed.
+      Optional<CommitEntry> entry = last;
+      while (entry.isPresent() && entry.get().findPosition(firstPartition).isEmpty())
+        entry = log.findLastCommit(entry.get().offset() / 2);
+      RowPosition position =
+          entry
+              .flatMap(listing -> listing.findPosition(firstPartition))
+              .orElseThrow(() -> createFailure("do not list it"));
+      if (position.topicId() != null && !position.topicId().equals(topicId))
+        throw createFailure(
+            "list it with topic_id=%s, but it has %s".formatted(position.topicId(), topicId));
+      hasPassed = true;
+    }
+  }
+
+  private JobHaltedException createFailure(String cause) {
+    return new JobHaltedException(
+        ("Cannot follow Kafka topic %s, because the commit records in %s %s. The option follow needs"
+                + " the topics that the followed job writes, and no mirror, whose offsets differ. If"
+                + " the stream is new, wait for that job's next commit.")
+            .formatted(firstPartition.topic(), commits.name(), cause));
+  }
+}
