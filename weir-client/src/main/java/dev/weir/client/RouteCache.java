@@ -6,7 +6,12 @@ import java.net.HttpURLConnection;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +24,14 @@ final class RouteCache {
 
   private final HttpGetter http;
   private final List<String> routeUrls;
-  private final ReentrantLock fetchLock = new ReentrantLock();
   private volatile @Nullable ReadRoutes routes;
+  private volatile @Nullable ReadException fetchFailure;
+  private volatile long nextFetchNanos = System.nanoTime();
+
+  /** The latest fetch. It has a thread of its own, so that no read waits beyond its timeout. */
+  private volatile Future<?> fetch = CompletableFuture.completedFuture(null);
+
   private int leaderIndex;
-  private long nextFetchNanos = System.nanoTime();
-  private @Nullable ReadException fetchFailure;
 
   RouteCache(HttpGetter http, List<String> routeUrls) {
     this.http = http;
@@ -31,47 +39,55 @@ final class RouteCache {
   }
 
   /** Fetches the routes if there are none. */
-  ReadRoutes getRoutes() throws IOException, InterruptedException {
+  ReadRoutes getRoutes(long deadlineNanos) throws IOException, InterruptedException {
+    if (routes == null) refreshRoutes(deadlineNanos);
     ReadRoutes current = routes;
     if (current != null) return current;
-    fetchLock.lockInterruptibly();
+    ReadException failure = fetchFailure;
+    throw failure != null
+        ? new ReadException(failure.getStatus(), String.valueOf(failure.getMessage()))
+        : new ReadException(HttpURLConnection.HTTP_UNAVAILABLE, "No coordinator has answered");
+  }
+
+  /** Waits for a fetch, unless one has just ended. A failure keeps the old routes. */
+  void refreshRoutes(long deadlineNanos) throws IOException, InterruptedException {
+    startFetch();
     try {
-      if (routes == null) fetchIfDue();
-      current = routes;
-      if (current != null) return current;
-      throw fetchFailure != null
-          ? new ReadException(fetchFailure.getStatus(), String.valueOf(fetchFailure.getMessage()))
-          : new ReadException(HttpURLConnection.HTTP_UNAVAILABLE, "No coordinator has answered");
-    } finally {
-      fetchLock.unlock();
+      fetch.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      // The fetch continues for later reads.
+    } catch (ExecutionException exception) {
+      throw new IOException("Cannot fetch the routes: " + exception.getCause(), exception);
     }
   }
 
-  /** Fetches the routes, unless another thread does or just did. A failure keeps the old ones. */
-  void refreshRoutes() throws IOException, InterruptedException {
-    if (!fetchLock.tryLock()) return;
-    try {
-      fetchIfDue();
-    } finally {
-      fetchLock.unlock();
-    }
+  /** Starts a fetch, unless one is running or has just ended. */
+  synchronized void startFetch() {
+    if (!fetch.isDone() || System.nanoTime() - nextFetchNanos < 0) return;
+    FutureTask<Boolean> task = new FutureTask<>(this::tryFetchRoutes);
+    fetch = task;
+    Thread.startVirtualThread(task);
   }
 
-  private void fetchIfDue() throws IOException, InterruptedException {
-    if (System.nanoTime() - nextFetchNanos < 0) return;
-    for (int count = 0; count < routeUrls.size(); count++) {
-      try {
-        HttpResponse<byte[]> response = http.sendRequest(routeUrls.get(leaderIndex), FETCH_TIMEOUT);
-        if (HttpGetter.isRedirect(response))
-          response = http.followRedirect(response, FETCH_TIMEOUT);
-        routes = HttpGetter.parseBody(response, ReadRoutes.class);
-        break;
-      } catch (ReadException failure) {
-        fetchFailure = failure;
-        if (!HttpGetter.isTransient(failure)) break;
-        leaderIndex = (leaderIndex + 1) % routeUrls.size();
+  private boolean tryFetchRoutes() throws IOException, InterruptedException {
+    try {
+      for (int count = 0; count < routeUrls.size(); count++) {
+        try {
+          HttpResponse<byte[]> response =
+              http.sendRequest(routeUrls.get(leaderIndex), FETCH_TIMEOUT);
+          if (HttpGetter.isRedirect(response))
+            response = http.followRedirect(response, FETCH_TIMEOUT);
+          routes = HttpGetter.parseBody(response, ReadRoutes.class);
+          return true;
+        } catch (ReadException failure) {
+          fetchFailure = failure;
+          if (!HttpGetter.isTransient(failure)) break;
+          leaderIndex = (leaderIndex + 1) % routeUrls.size();
+        }
       }
+      return false;
+    } finally {
+      nextFetchNanos = System.nanoTime() + MIN_FETCH_INTERVAL.toNanos();
     }
-    nextFetchNanos = System.nanoTime() + MIN_FETCH_INTERVAL.toNanos();
   }
 }

@@ -85,8 +85,7 @@ public final class StateClient implements AutoCloseable {
     while (true) {
       long startNanos = System.nanoTime();
       try {
-        Duration tryTimeout = Duration.ofNanos(Math.min(tryNanos, deadlineNanos - startNanos));
-        return recordAnswer(tryRead(query.getKeyHash(), target, tryTimeout));
+        return recordAnswer(tryRead(query.getKeyHash(), target, tryNanos, deadlineNanos));
       } catch (ReadException failure) {
         if (!HttpGetter.isTransient(failure)) throw failure;
         if (deadlineNanos - System.nanoTime() < 2 * RETRY_DELAY.toNanos())
@@ -95,19 +94,25 @@ public final class StateClient implements AutoCloseable {
       }
       if (System.nanoTime() - startNanos >= tryNanos) tryNanos *= 2;
       else Thread.sleep(RETRY_DELAY);
-      routes.refreshRoutes();
+      // Half of the remaining time stays for a try with the old routes.
+      routes.refreshRoutes(deadlineNanos - (deadlineNanos - System.nanoTime()) / 2);
     }
   }
 
-  private StateAnswer tryRead(long keyHash, String target, Duration tryTimeout)
+  private StateAnswer tryRead(long keyHash, String target, long tryNanos, long deadlineNanos)
       throws IOException, InterruptedException {
+    String url = routes.getRoutes(deadlineNanos).findWorkerUrl(keyHash) + target;
     HttpResponse<byte[]> response =
-        http.sendRequest(routes.getRoutes().findWorkerUrl(keyHash) + target, tryTimeout);
+        http.sendRequest(url, computeTryTimeout(tryNanos, deadlineNanos));
     if (HttpGetter.isRedirect(response)) {
-      response = http.followRedirect(response, tryTimeout);
-      routes.refreshRoutes();
+      routes.startFetch();
+      response = http.followRedirect(response, computeTryTimeout(tryNanos, deadlineNanos));
     }
     return HttpGetter.parseBody(response, StateAnswer.class);
+  }
+
+  private static Duration computeTryTimeout(long tryNanos, long deadlineNanos) {
+    return Duration.ofNanos(Math.min(tryNanos, deadlineNanos - System.nanoTime()));
   }
 
   private StateAnswer recordAnswer(StateAnswer answer) {

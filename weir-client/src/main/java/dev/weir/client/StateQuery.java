@@ -49,7 +49,10 @@ public final class StateQuery {
     return "/reads/" + encodeText(readName) + "?key=" + encodeText(key);
   }
 
+  /** Refuses text that the encoder would replace, because the result would name another key. */
   static String encodeText(String text) {
+    if (!UTF_8.newEncoder().canEncode(text))
+      throw new IllegalArgumentException("A URL cannot hold text with an unpaired surrogate");
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 

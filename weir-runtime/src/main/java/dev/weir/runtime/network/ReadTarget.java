@@ -1,8 +1,13 @@
 package dev.weir.runtime.network;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.api.read.TimeRange;
 import dev.weir.runtime.read.ReadCall;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.List;
@@ -26,6 +31,7 @@ final class ReadTarget {
   ReadTarget(String target) {
     QueryStringDecoder decoder =
         QueryStringDecoder.builder()
+            .charset(ISO_8859_1)
             .semicolonIsNormalChar(true)
             .maxParams(MAX_PARAMETER_COUNT)
             .build(target);
@@ -46,8 +52,8 @@ final class ReadTarget {
     String key = findParameter("key");
     if (key == null) throw new IllegalArgumentException("The parameter key is missing");
     return new ReadCall(
-        path.group(1),
-        path.group(2),
+        decodeText(path.group(1)),
+        decodeText(path.group(2)),
         key,
         parseRange(),
         parseMinCheckpoint(),
@@ -84,6 +90,15 @@ final class ReadTarget {
     List<String> values = parameters.getOrDefault(name, List.of());
     if (values.size() > 1)
       throw new IllegalArgumentException("The parameter %s is repeated".formatted(name));
-    return values.isEmpty() ? null : values.getFirst();
+    return values.isEmpty() ? null : decodeText(values.getFirst());
+  }
+
+  /** {@code bytes} has one character for each byte. A replacement would name another key. */
+  private static String decodeText(String bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))).toString();
+    } catch (CharacterCodingException _) {
+      throw new IllegalArgumentException("The URL has text that is not UTF-8");
+    }
   }
 }
