@@ -12,6 +12,7 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.ProbeSize;
 import dev.weir.connectors.kafka.BrokerLinkProbe;
+import dev.weir.connectors.kafka.ClusterSearch;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.chunk.EncoderWarmUp;
@@ -68,6 +69,7 @@ public final class KafkaSink implements Sink {
 
   private final SinkSettings settings;
   private final OutputOptions options;
+  private final ClusterSearch clusterSearch;
   private final BatchSizeLimit sizeLimit;
   private final ProducerTimeoutFactor timeoutFactor;
   private final TransactionTimeoutGuard timeoutGuard;
@@ -81,6 +83,9 @@ public final class KafkaSink implements Sink {
     settings =
         SinkSettings.parseSettings(options.getLocation(), config, arguments)
             .withNamedTopics(options.listNamedTopics());
+    clusterSearch =
+        new ClusterSearch(
+            settings.location(), config, settings.location().name() + "." + OutputTopics.COMMITS);
     sizeLimit = new BatchSizeLimit();
     timeoutFactor = new ProducerTimeoutFactor();
     timeoutGuard = new TransactionTimeoutGuard();
@@ -95,6 +100,7 @@ public final class KafkaSink implements Sink {
             binding.findTopic().ifPresent(topic -> topicsByStream.put(stream, topic)));
     settings = sink.settings.withNamedTopics(topicsByStream);
     options = sink.options;
+    clusterSearch = sink.clusterSearch;
     sizeLimit = sink.sizeLimit;
     timeoutFactor = sink.timeoutFactor;
     timeoutGuard = sink.timeoutGuard;
@@ -262,6 +268,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
+    clusterSearch.pinCluster();
     return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, timeoutGuard, context);
   }
 
@@ -296,6 +303,7 @@ public final class KafkaSink implements Sink {
 
   @Override
   public ShardWriter openWriter(byte[] sharedHandle) throws IOException {
+    clusterSearch.pinCluster();
     return new SharedTransactionWriter(
         new BatchSender(settings, sizeLimit), TransactionHandle.decodeHandle(sharedHandle));
   }
@@ -318,6 +326,7 @@ public final class KafkaSink implements Sink {
   }
 
   private RetryingClient createClient() throws IOException {
+    clusterSearch.pinCluster();
     return new RetryingClient(settings.location(), settings.clientConfig());
   }
 }

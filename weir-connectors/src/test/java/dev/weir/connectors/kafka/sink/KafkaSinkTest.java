@@ -537,4 +537,19 @@ class KafkaSinkTest {
         .toCompletableFuture()
         .join();
   }
+
+  @Test
+  void newProcessFindsItsClusterBehindAnAddressOfAnother(@TempDir Path directory)
+      throws IOException {
+    TestOutput output = createPreparedOutput("direct");
+    output.publishInNewSession(1);
+    try (KafkaCluster other = KafkaCluster.start(directory)) {
+      String servers = other.getBootstrapServers() + "," + proxy.getAddress();
+      TestOutput resumed =
+          new TestOutput(output.prefix, servers, cluster.getBootstrapServers(), "direct");
+      assertThat(resumed.createSink().readLastCommit()).contains(TestOutput.createCommit(1));
+      resumed.publishInNewSession(2);
+    }
+    output.assertPublished(1, 2);
+  }
 }
