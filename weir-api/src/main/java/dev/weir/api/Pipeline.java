@@ -16,7 +16,6 @@ import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.Source;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,7 +38,6 @@ public final class Pipeline {
   private final Sinks sinks;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<Port, String> messagesByRequiredPort = new LinkedHashMap<>();
-  private final Set<String> untimedSourceNames = new HashSet<>();
   private final Set<String> untimedFunctionNames = new HashSet<>();
   private final Set<String> readNames = new HashSet<>();
 
@@ -61,9 +59,7 @@ public final class Pipeline {
    * feed a keyed function or window that a source with event time also feeds.
    */
   public <T> SourceStream<T> readSource(String name, Source<T> source) {
-    SourceStream<T> stream = readSource(name, source, createEmptyEventTime());
-    untimedSourceNames.add(name);
-    return stream;
+    return readSource(name, source, SourceNode.createEmptyEventTime());
   }
 
   /** Adds a source. The commit record numbers the partitions of the first source from 0. */
@@ -83,10 +79,9 @@ public final class Pipeline {
             new SourceNode<>(
                 name,
                 source,
-                createEmptyEventTime(),
+                SourceNode.createEmptyEventTime(),
                 /* isTable= */ false,
                 /* hasChanges= */ true));
-    untimedSourceNames.add(name);
     return new SourceChangeStream<>(name, new SourceStream<>(this, nodeIndex), keyType, rowType);
   }
 
@@ -130,11 +125,8 @@ public final class Pipeline {
   }
 
   private <T> int addTableSource(String name, Source<T> source) {
-    return addNode(new SourceNode<>(name, source, createEmptyEventTime(), /* isTable= */ true));
-  }
-
-  private static <T> EventTime<T> createEmptyEventTime() {
-    return EventTime.fromClock(_ -> EventTime.NO_CLOCK, Duration.ZERO);
+    return addNode(
+        new SourceNode<>(name, source, SourceNode.createEmptyEventTime(), /* isTable= */ true));
   }
 
   /**
@@ -182,9 +174,12 @@ public final class Pipeline {
    */
   private void checkEventTimes() {
     List<SortedSet<String>> sourceNamesByNode = new ArrayList<>();
+    Set<String> untimedSourceNames = new HashSet<>();
     for (Node node : nodes) {
       SortedSet<String> names = new TreeSet<>();
       if (node instanceof SourceNode<?> source && !source.isTable()) names.add(node.name());
+      if (node instanceof SourceNode<?> source && !source.hasEventTime())
+        untimedSourceNames.add(node.name());
       node.inputs().forEach(port -> names.addAll(sourceNamesByNode.get(port.nodeIndex())));
       if (node instanceof KeyedNode<?, ?, ?> && untimedFunctionNames.contains(node.name()))
         names.clear();

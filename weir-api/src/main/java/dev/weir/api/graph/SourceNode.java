@@ -4,7 +4,9 @@ import dev.weir.api.OutputTag;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
 import dev.weir.api.source.Source;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads a source and computes the watermark of each partition.
@@ -21,8 +23,19 @@ public record SourceNode<T>(
   /** Has one record, of no meaning, each time that the tasks of a table start. */
   public static final OutputTag<Object> TABLE_START = new OutputTag<>("table-start");
 
+  private static final ToLongFunction<Object> EMPTY_CLOCK = _ -> EventTime.NO_CLOCK;
+
   public SourceNode(String name, Source<T> source, EventTime<T> eventTime, boolean isTable) {
     this(name, source, eventTime, isTable, /* hasChanges= */ false);
+  }
+
+  /** Returns the {@code eventTime} of a source that has none. */
+  public static <T> EventTime<T> createEmptyEventTime() {
+    return EventTime.fromClock(EMPTY_CLOCK, Duration.ZERO);
+  }
+
+  public boolean hasEventTime() {
+    return !EMPTY_CLOCK.equals(eventTime.clock());
   }
 
   @Override

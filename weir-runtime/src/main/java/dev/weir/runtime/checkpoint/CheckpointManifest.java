@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,18 +138,14 @@ public record CheckpointManifest(
         && !hasPendingKeys();
   }
 
-  /** Returns the clock to which the idle partitions of each source may be raised. */
+  /** Returns the lowest clock of each source's active partitions, if any partition is idle. */
   public Map<String, Long> computeIdleClocks() {
     Map<String, Long> clocksBySource = new LinkedHashMap<>();
-    for (SourceSnapshot source : sources) {
-      if (source.partitions().stream().allMatch(partition -> partition.idleness() == null))
-        continue;
-      OptionalLong clock = source.findLowestActiveClock();
-      if (clock.isEmpty())
-        clock =
-            sources.stream().flatMapToLong(other -> other.findLowestActiveClock().stream()).min();
-      clock.ifPresent(value -> clocksBySource.put(source.name(), value));
-    }
+    if (sources.stream()
+        .flatMap(source -> source.partitions().stream())
+        .allMatch(partition -> partition.idleness() == null)) return clocksBySource;
+    for (SourceSnapshot source : sources)
+      source.findLowestActiveClock().ifPresent(clock -> clocksBySource.put(source.name(), clock));
     return clocksBySource;
   }
 

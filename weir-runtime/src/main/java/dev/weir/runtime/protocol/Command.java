@@ -248,7 +248,7 @@ public sealed interface Command {
    * saved checkpoint has no pending keys.
    *
    * @param watermarkLimits those of the checkpoint after this one
-   * @param idleClocksBySource to which idle partitions may be raised, from the saved checkpoint
+   * @param idleClocksBySource the saved clocks of the sources with a partition that is not idle
    * @param erasure what the barrier erases, or null
    */
   record Trigger(

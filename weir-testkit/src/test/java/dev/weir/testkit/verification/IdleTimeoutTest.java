@@ -97,6 +97,35 @@ final class IdleTimeoutTest {
   }
 
   @Test
+  void sourceWithoutEventTimeHoldsNoIdleSourceBack() {
+    CopyingCluster run = new CopyingCluster(1);
+    SimulatedSource<Long> silent = run.cluster.addSource(false);
+    SimulatedSource<Long> untimed = run.cluster.addSource(false);
+    run.graph =
+        pipeline -> {
+          writeRows(
+              pipeline
+                  .readSource("input", run.input, EVENT_TIME.withIdleTimeout(null))
+                  .unionWith(pipeline.readSource("commands", silent, EVENT_TIME)));
+          pipeline
+              .readSource("untimed", untimed)
+              .mapRecords(CopyingCluster.Row::new)
+              .writeAppends("others", CopyingCluster.Row.class);
+        };
+    run.runScript(
+        () -> {
+          addBusyPartition(run.input);
+          silent.addPartition(List.of(), 1, 1);
+          untimed.addPartition(List.of(), 1, 1);
+          run.submitJob(2);
+          run.sleepFor(Duration.ofSeconds(30));
+        });
+    assertThat(listAdvances(run))
+        .isNotEmpty()
+        .allMatch(advance -> advance.partition().equals("commands/0"));
+  }
+
+  @Test
   void clocksStayWhileAllPartitionsAreIdle() {
     CopyingCluster run = new CopyingCluster(1);
     run.graph = pipeline -> writeRows(pipeline.readSource("input", run.input, EVENT_TIME));

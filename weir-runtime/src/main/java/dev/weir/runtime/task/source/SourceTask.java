@@ -141,7 +141,13 @@ public final class SourceTask<T> extends Task {
 
   /** Sets the clock to which idle partitions may be raised, before a checkpoint's trigger. */
   public void setIdleClock(Map<String, Long> clocksBySource) {
-    idleClock = clocksBySource.getOrDefault(getSourceName(), EventTime.NO_CLOCK);
+    long otherClock =
+        environment.plan().listSources().stream()
+            .filter(SourceNode::hasEventTime)
+            .flatMap(node -> Stream.ofNullable(clocksBySource.get(node.name())))
+            .min(Long::compare)
+            .orElse(EventTime.NO_CLOCK);
+    idleClock = clocksBySource.getOrDefault(getSourceName(), otherClock);
   }
 
   public boolean hasReachedReplayTarget() {
