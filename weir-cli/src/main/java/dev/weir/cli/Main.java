@@ -2,6 +2,7 @@ package dev.weir.cli;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.Failures;
+import dev.weir.cli.console.LineEscaper;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    System.setErr(new LineEscaper(System.err, System.err.charset()));
     int exitCode;
     try {
       checkEncoding(arguments);

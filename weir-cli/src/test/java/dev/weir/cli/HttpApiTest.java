@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HttpApiTest extends ProcessTest {
@@ -51,6 +52,7 @@ class HttpApiTest extends ProcessTest {
 
     checkTokens(viewerToken);
     checkInvalidRequests();
+    checkUnknownFields();
     waitForProgress(output);
     checkMetrics(sendRequest("GET /metrics", viewerToken, BodyPublishers.noBody()).body());
   }
@@ -70,6 +72,31 @@ class HttpApiTest extends ProcessTest {
       assertThat(getStatusCode(route, "0".repeat(64))).as(route).isEqualTo(401);
       assertThat(getStatusCode(route, viewerToken)).as(route).isEqualTo(403);
     }
+  }
+
+  /** A route that ignored the field would stop or delete the job, which the caller then misses. */
+  private void checkUnknownFields() throws Exception {
+    for (String route :
+        Stream.concat(OPERATOR_ROUTES.stream(), Stream.of("DELETE /api/v1/jobs/counting"))
+            .toList()) {
+      assertRefused(route + "?generaton=999", BodyPublishers.noBody(), 400, "parameter generaton");
+      assertRefused(
+          route + "?request_id=a&request_id=b",
+          BodyPublishers.noBody(),
+          400,
+          "parameter request_id");
+      assertRefused(route, BodyPublishers.ofString("{\"generation\": 999}"), 400, "");
+    }
+    assertRefused(
+        "POST /api/v1/jobs/counting/savepoints?generation=999",
+        BodyPublishers.noBody(),
+        400,
+        "parameter generation");
+    assertRefused(
+        "POST /api/v1/jobs/counting/stop?generation=999",
+        BodyPublishers.ofString("{}"),
+        409,
+        "generation");
   }
 
   private void checkInvalidRequests() throws Exception {

@@ -13,8 +13,10 @@ import dev.weir.api.codec.BinaryInput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.state.AggregatingState;
+import dev.weir.api.state.KeyEncoding;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -148,7 +150,7 @@ final class CaughtFailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"value", "map", "list", "time-map"})
+  @ValueSource(strings = {"value", "map", "list", "ordered", "time-map"})
   void haltsAtCaughtFailureOfState(String kind) {
     assertHalts(
         input ->
@@ -159,6 +161,8 @@ final class CaughtFailureTest {
                   MapState<Long, Long> map =
                       registry.declareMapState("map", FAILING_CODEC, Codecs.LONG);
                   ListState<Long> list = registry.declareListState("list", FAILING_CODEC);
+                  OrderedState<Long, Long> ordered =
+                      registry.declareOrderedState("ordered", KeyEncoding.LONG, FAILING_CODEC);
                   TimeMapState<Long> times =
                       registry.declareTimeMapState("times", FAILING_CODEC, Duration.ofDays(1));
                   return (value, _) ->
@@ -168,12 +172,50 @@ final class CaughtFailureTest {
                               case "value" -> single.setValue(value);
                               case "map" -> map.getValue(value);
                               case "list" -> list.addValue(value);
+                              case "ordered" -> ordered.putValue(value, value);
                               default -> times.putValue(value, value);
                             }
                           });
                 }),
         "operator keyed failed at partition=0 offset=1",
         "bad value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map", "list", "ordered"})
+  void haltsAtCaughtChangeDuringIteration(String kind) {
+    assertHalts(
+        input ->
+            applyKeyed(
+                input,
+                registry -> {
+                  MapState<Long, Long> map =
+                      registry.declareMapState("map", Long.class, Long.class);
+                  ListState<Long> list = registry.declareListState("list", Long.class);
+                  OrderedState<Long, Long> ordered =
+                      registry.declareOrderedState("ordered", Long.class, Long.class);
+                  return (value, _) -> {
+                    map.putValue(value, value);
+                    list.addValue(value);
+                    ordered.putValue(value, value);
+                    ignoreFailure(
+                        () -> {
+                          switch (kind) {
+                            case "map" -> map.forEachEntry((key, _) -> map.removeValue(key));
+                            case "list" -> list.forEachValue(_ -> list.clearValues());
+                            default ->
+                                ordered.scanRange(
+                                    null,
+                                    null,
+                                    (key, _) -> {
+                                      ordered.removeValue(key);
+                                      return true;
+                                    });
+                          }
+                        });
+                  };
+                }),
+        "changes the state " + kind);
   }
 
   @ParameterizedTest
@@ -234,7 +276,12 @@ final class CaughtFailureTest {
                       MapState<Long, Long> map =
                           registry.declareMapState("map", Codecs.LONG, Codecs.LONG);
                       ListState<Long> list = registry.declareListState("list", Codecs.LONG);
+                      OrderedState<Long, Long> ordered =
+                          registry.declareOrderedState("ordered", Long.class, Long.class);
                       return (value, context) -> {
+                        ordered.putValue(value, value);
+                        ignoreFailure(
+                            () -> ordered.scanRange(null, null, (key, _) -> checkValue(key) > 0));
                         map.putValue(value, value);
                         list.addValue(value);
                         ignoreFailure(() -> map.forEachEntry((key, _) -> checkValue(key)));

@@ -233,12 +233,14 @@ public final class StatusCommands {
   }
 
   /** {@code weir dashboard}. */
-  @Command(description = "Print a link to the dashboard. It holds the read-only token.")
+  @Command(
+      description =
+          "Print a link to the dashboard. Its token is read-only, and shows the keys and records that the status quotes.")
   public static final class Dashboard extends ClientCommand {
     @Override
     Result runCommand(ApiClient client) throws IOException {
       // A browser does not send the fragment to a server, or put it in a referrer.
-      String url = client.findLeaderUrl() + "/#token=" + cluster.loadTokens().getViewerToken();
+      String url = client.findLeaderUrl() + "/#token=" + cluster.loadTokens().getDashboardToken();
       return new Result(Map.of("url", url), url);
     }
   }

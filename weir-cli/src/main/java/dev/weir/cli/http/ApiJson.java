@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.runtime.checkpoint.RecordJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +49,10 @@ public final class ApiJson {
     } catch (JsonProcessingException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  static ObjectNode convertToTree(Record value) {
+    return MAPPER.valueToTree(value);
   }
 
   /** Parses a request or a file. An unknown field is an error. */

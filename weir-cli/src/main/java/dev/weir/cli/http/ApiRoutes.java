@@ -3,6 +3,11 @@ package dev.weir.cli.http;
 import static dev.weir.cli.http.ApiServer.Access.PUBLIC;
 import static dev.weir.cli.http.ApiServer.Access.READER;
 import static dev.weir.cli.http.ApiServer.Access.VIEWER;
+import static dev.weir.cli.http.RequestFields.ANY_QUERY;
+import static dev.weir.cli.http.RequestFields.BODY;
+import static dev.weir.cli.http.RequestFields.CHECKPOINT;
+import static dev.weir.cli.http.RequestFields.GENERATION;
+import static dev.weir.cli.http.RequestFields.OWNER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
@@ -39,6 +44,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HttpResponseException;
+import io.javalin.security.RouteRole;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -84,6 +90,10 @@ public final class ApiRoutes {
   private final ByteBudget transferBudget;
 
   private final RequestAttempts attempts = new RequestAttempts();
+  private final SharedStatus publicStatus =
+      new SharedStatus(() -> getControl().getStatus(), Duration.ofMillis(100));
+  private final SharedStatus tokenStatus =
+      new SharedStatus(() -> getControl().getStatus(), Duration.ofMillis(20));
   private final ObjectStore objects;
   private final String snapshotLocation;
   private volatile @Nullable ClusterControl control;
@@ -112,11 +122,15 @@ public final class ApiRoutes {
   }
 
   void addRoutes(RoutesConfig routes) {
-    addReadRoute(routes, "/health", respondWith(_ -> readStatus(_ -> Map.of())), PUBLIC);
+    addReadRoute(
+        routes,
+        "/health",
+        respondWith(_ -> publicStatus.readStatus().thenApply(_ -> Map.of())),
+        PUBLIC);
     addReadRoute(
         routes,
         "/health/leader",
-        respondWith(_ -> readStatus(ApiRoutes::checkConfirmedLeader)),
+        respondWith(_ -> publicStatus.readStatus().thenApply(ApiRoutes::checkConfirmedLeader)),
         PUBLIC);
     addReadRoute(routes, "/", context -> DashboardFiles.sendFile(context, "index.html"), PUBLIC);
     addReadRoute(
@@ -125,30 +139,33 @@ public final class ApiRoutes {
     addReadRoute(routes, "/metrics", this::sendMetrics, VIEWER);
     addReadRoute(
         routes, PREFIX + "/leader", respondWith(_ -> readStatus(ApiRoutes::getLeadership)), VIEWER);
-    addReadRoute(
-        routes, PREFIX + "/status", respondWith(_ -> readLeaderStatus(status -> status)), VIEWER);
+    addReadRoute(routes, PREFIX + "/status", respondWith(this::readClusterStatus), VIEWER);
     String job = PREFIX + "/jobs/{job}";
-    addReadRoute(
-        routes,
-        job,
-        respondWith(c -> readLeaderStatus(status -> JobWatcher.getJob(status, getJobName(c)))),
-        VIEWER);
+    addReadRoute(routes, job, respondWith(this::readJobStatus), VIEWER);
 
     routes.post(
         PREFIX + "/jobs",
-        respondToSubmission((_, submission, tag) -> getControl().submitJob(submission, tag)));
+        respondToSubmission((_, submission, tag) -> getControl().submitJob(submission, tag)),
+        BODY,
+        GENERATION);
     addReadRoute(routes, job + "/generation", respondWith(this::getGeneration));
     addReadRoute(routes, job + "/submission", runOnOwnThread(this::sendSubmission));
     addReadRoute(routes, job + "/latest-checkpoint", respondWith(this::locateLatestCheckpoint));
     addReadRoute(
         routes, job + "/read-routes", c -> ReadRedirects.sendRoutes(c, getControl()), READER);
     addReadRoute(
-        routes, job + "/reads/{read}", c -> ReadRedirects.redirectRead(c, getControl()), READER);
-    routes.delete(job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))));
-    routes.post(job + "/savepoints", respondWith(this::createSavepoint));
+        routes,
+        job + "/reads/{read}",
+        c -> ReadRedirects.redirectRead(c, getControl()),
+        READER,
+        ANY_QUERY);
+    routes.delete(
+        job, respondWith(c -> getControl().deleteJob(getJobName(c), readTag(c))), GENERATION);
+    routes.post(job + "/savepoints", respondWith(this::createSavepoint), OWNER);
     routes.delete(
         job + "/savepoints",
-        respondWith(c -> getControl().releaseSavepoints(getJobName(c), readOwner(c))));
+        respondWith(c -> getControl().releaseSavepoints(getJobName(c), readOwner(c))),
+        OWNER);
     routes.delete(job + "/savepoints/{savepoint}", respondWith(this::deleteSavepoint));
     addReadRoute(
         routes, job + "/schedule", respondWith(c -> getControl().getSchedule(getJobName(c))));
@@ -158,7 +175,8 @@ public final class ApiRoutes {
             respondToJson(
                 c,
                 SavepointSchedule.class,
-                schedule -> getControl().setSchedule(getJobName(c), schedule)));
+                schedule -> getControl().setSchedule(getJobName(c), schedule)),
+        BODY);
     routes.delete(
         job + "/schedule", respondWith(c -> getControl().setSchedule(getJobName(c), null)));
     routes.post(
@@ -167,36 +185,45 @@ public final class ApiRoutes {
             respondToJson(
                 c,
                 BackupRequest.class,
-                request -> getControl().createBackup(getJobName(c), request)));
+                request -> getControl().createBackup(getJobName(c), request)),
+        BODY);
     addReadRoute(
         routes,
         PREFIX + "/backups/{backup}/submission",
-        runOnOwnThread(this::sendBackupSubmission));
+        runOnOwnThread(this::sendBackupSubmission),
+        CHECKPOINT);
     routes.post(
         job + "/erasures",
         c ->
             respondToJson(
                 c,
                 ErasureRequest.class,
-                request -> getControl().eraseKey(getJobName(c), request, readTag(c))));
-    routes.post(job + "/stop", respondWith(this::stopJob));
+                request -> getControl().eraseKey(getJobName(c), request, readTag(c))),
+        BODY,
+        GENERATION);
+    routes.post(job + "/stop", respondWith(this::stopJob), GENERATION);
     routes.post(
-        job + "/cancel", respondWith(c -> getControl().cancelJob(getJobName(c), readTag(c))));
+        job + "/cancel",
+        respondWith(c -> getControl().cancelJob(getJobName(c), readTag(c))),
+        GENERATION);
     routes.post(
-        job + "/rescale", c -> respondToJson(c, Rescale.class, request -> rescaleJob(c, request)));
-    routes.post(job + "/upgrade", respondToSubmission(this::upgradeJob));
+        job + "/rescale",
+        c -> respondToJson(c, Rescale.class, request -> rescaleJob(c, request)),
+        BODY,
+        GENERATION);
+    routes.post(job + "/upgrade", respondToSubmission(this::upgradeJob), BODY, GENERATION);
     routes.post(
         PREFIX + "/workers/{worker}/drain",
         respondWith(c -> getControl().drainWorker(c.pathParam("worker"))));
-    routes.put(PREFIX + "/jars/{file}", runOnOwnThread(this::storeJar));
+    routes.put(PREFIX + "/jars/{file}", runOnOwnThread(this::storeJar), BODY);
     addReadRoute(routes, PREFIX + "/jars/{file}", runOnOwnThread(this::sendJar));
   }
 
   /** Javalin would answer HEAD with 200, without calling the handler of GET. */
   private static void addReadRoute(
-      RoutesConfig routes, String path, Handler handler, ApiServer.Access... access) {
-    routes.get(path, handler, access);
-    routes.head(path, handler, access);
+      RoutesConfig routes, String path, Handler handler, RouteRole... roles) {
+    routes.get(path, handler, roles);
+    routes.head(path, handler, roles);
   }
 
   static void sendJson(Context context, @Nullable Object value) {
@@ -369,7 +396,19 @@ public final class ApiRoutes {
   }
 
   private <T> CompletableFuture<T> readStatus(Function<ClusterStatus, T> view) {
-    return getControl().getStatus().thenApply(view);
+    return tokenStatus.readStatus().thenApply(view);
+  }
+
+  private CompletableFuture<Object> readClusterStatus(Context context) {
+    boolean maySeeRecords = ApiServer.maySeeRecords(context);
+    return readLeaderStatus(status -> maySeeRecords ? status : ViewerStatus.redactCluster(status));
+  }
+
+  private CompletableFuture<Object> readJobStatus(Context context) {
+    boolean maySeeRecords = ApiServer.maySeeRecords(context);
+    String name = getJobName(context);
+    return readLeaderStatus(status -> JobWatcher.getJob(status, name))
+        .thenApply(job -> maySeeRecords ? job : ViewerStatus.redactJob(job));
   }
 
   private <T> CompletableFuture<T> readLeaderStatus(Function<ClusterStatus, T> view) {
@@ -594,7 +633,7 @@ public final class ApiRoutes {
   }
 
   private void sendMetrics(Context context) {
-    CompletableFuture<ClusterStatus> status = getControl().getStatus();
+    CompletableFuture<ClusterStatus> status = tokenStatus.readStatus();
     context.future(
         () ->
             status

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ApiServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiServer.class);
+  private static final String RECORD_ACCESS_ATTRIBUTE = "weir.record-access";
   private static final int MAX_THREAD_COUNT = 64;
   private static final int MIN_THREAD_COUNT = 4;
 
@@ -76,6 +77,7 @@ public final class ApiServer implements AutoCloseable {
               configureServer(config, binding);
               config.routes.before(ApiServer::addSecurityHeaders);
               config.routes.beforeMatched(context -> checkToken(context, tokens));
+              config.routes.beforeMatched(RequestFields::checkRequest);
               config.routes.exception(HttpResponseException.class, ApiServer::sendFailure);
               config.routes.exception(Exception.class, ApiServer::sendFailure);
               routes.addRoutes(config.routes);
@@ -146,6 +148,7 @@ public final class ApiServer implements AutoCloseable {
 
   private static void checkToken(Context context, ApiTokens tokens) {
     String authorization = Objects.requireNonNullElse(context.header("Authorization"), "");
+    context.attribute(RECORD_ACCESS_ATTRIBUTE, tokens.maySeeRecords(authorization));
     if (context.routeRoles().contains(Access.PUBLIC) || tokens.isOperator(authorization)) return;
     boolean isViewer = tokens.isViewer(authorization);
     if (!isViewer && !tokens.isReader(authorization)) {
@@ -159,6 +162,10 @@ public final class ApiServer implements AutoCloseable {
           "This request needs the %s token, not the %s token"
               .formatted(describeRole(context), isViewer ? "viewer" : "read"));
     }
+  }
+
+  static boolean maySeeRecords(Context context) {
+    return Boolean.TRUE.equals(context.attribute(RECORD_ACCESS_ATTRIBUTE));
   }
 
   private static String describeRole(Context context) {

@@ -9,17 +9,19 @@ import java.util.HexFormat;
 
 /**
  * The bearer tokens of a cluster. The operator token may run code. The viewer token reads only
- * status and metrics; it is for browsers and Prometheus, and the read token reads only state.
- * Neither reveals another token.
+ * status and metrics, without the keys and records that they quote, and the dashboard token with
+ * them. The read token reads only state. None of these reveals another token.
  */
 public final class ApiTokens {
   private final String operatorToken;
   private final String viewerToken;
+  private final String dashboardToken;
   private final String readToken;
 
   public ApiTokens(ClusterCredentials credentials) {
     operatorToken = credentials.getApiToken();
     viewerToken = deriveToken(operatorToken, "viewer");
+    dashboardToken = deriveToken(operatorToken, "dashboard");
     readToken = deriveToken(operatorToken, "read");
   }
 
@@ -36,6 +38,10 @@ public final class ApiTokens {
     return viewerToken;
   }
 
+  public String getDashboardToken() {
+    return dashboardToken;
+  }
+
   public String getReadToken() {
     return readToken;
   }
@@ -48,8 +54,13 @@ public final class ApiTokens {
     return matchesToken(authorization, operatorToken);
   }
 
+  /** The dashboard token has the viewer's routes. */
   boolean isViewer(String authorization) {
-    return matchesToken(authorization, viewerToken);
+    return matchesToken(authorization, viewerToken) || matchesToken(authorization, dashboardToken);
+  }
+
+  boolean maySeeRecords(String authorization) {
+    return isOperator(authorization) || matchesToken(authorization, dashboardToken);
   }
 
   private static boolean matchesToken(String authorization, String token) {

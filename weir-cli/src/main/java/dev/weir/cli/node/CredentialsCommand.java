@@ -6,6 +6,7 @@ import dev.weir.runtime.security.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -59,15 +60,20 @@ public final class CredentialsCommand {
     @Option(names = "--read", description = "Print the token for reads of state instead.")
     private boolean isReader;
 
+    @Option(
+        names = "--dashboard",
+        description =
+            "Print the token for a status with hot keys and the text of failures instead.")
+    private boolean isDashboard;
+
     @Override
     public Integer call() throws IOException {
-      if (isOperator && isReader)
-        throw new ConfigurationException("Pass either --operator or --read");
+      if (Collections.frequency(List.of(isOperator, isReader, isDashboard), true) > 1)
+        throw new ConfigurationException("Pass either --operator or --read or --dashboard");
       ApiTokens tokens = new ApiTokens(ClusterCredentials.loadCredentials(directory));
-      System.out.println(
-          isOperator
-              ? tokens.getOperatorToken()
-              : isReader ? tokens.getReadToken() : tokens.getViewerToken());
+      if (isOperator) System.out.println(tokens.getOperatorToken());
+      else if (isReader) System.out.println(tokens.getReadToken());
+      else System.out.println(isDashboard ? tokens.getDashboardToken() : tokens.getViewerToken());
       return 0;
     }
   }

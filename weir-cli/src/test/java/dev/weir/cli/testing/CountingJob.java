@@ -23,6 +23,8 @@ public final class CountingJob implements Job {
   public static final String FAILURE_MARKUP =
       "<img src=x onerror=\"document.title='injected'\"><b>bold</b>";
 
+  public static final String FAILURE_LINES = "12\u001b[2K\nforged\u2028line\r\n";
+
   private record Row(long number, long count) {}
 
   @Override
@@ -58,7 +60,8 @@ public final class CountingJob implements Job {
               return (KeyedFunction<Long, Long, Row>)
                   (number, context) -> {
                     if (number % 100 == 0 && Files.exists(failureFile)) {
-                      throw new IllegalStateException(FAILURE_MARKUP);
+                      throw new IllegalStateException(
+                          FAILURE_MARKUP, new IllegalArgumentException(FAILURE_LINES));
                     }
                     while (number % 100 == 0 && Files.exists(blockFile))
                       LockSupport.parkNanos(Duration.ofMillis(10).toNanos());

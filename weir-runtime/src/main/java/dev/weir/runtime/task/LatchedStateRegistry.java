@@ -6,7 +6,10 @@ import dev.weir.api.internal.ClassCopies;
 import dev.weir.api.internal.IterationGuard;
 import dev.weir.api.internal.SortableMapState;
 import dev.weir.api.state.AggregatingState;
+import dev.weir.api.state.KeyEncoding;
+import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
+import dev.weir.api.state.OrderedState;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
@@ -15,6 +18,7 @@ import java.lang.invoke.MethodHandles;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,33 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
   @Override
   public <V> TimeMapState<V> declareTimeMapState(String name, Codec<V> codec, Duration retention) {
     return new LatchedTimeMap<>(store.declareTimeMapState(name, codec, retention), latch);
+  }
+
+  @Override
+  public <V> ListState<V> declareListState(String name, Codec<V> codec) {
+    return new LatchedList<>(StateRegistry.super.declareListState(name, codec), latch);
+  }
+
+  @Override
+  public <K, V> OrderedState<K, V> declareOrderedState(
+      String name, KeyEncoding<K> keyEncoding, Codec<V> valueCodec) {
+    return new LatchedOrderedState<>(
+        StateRegistry.super.declareOrderedState(name, keyEncoding, valueCodec), latch);
+  }
+
+  @Override
+  public <S, V> TimeMapState<V> migrateTimeMapState(
+      String savedName,
+      Codec<S> savedCodec,
+      Duration retention,
+      Function<? super S, ? extends V> converter,
+      TimeMapState<V> current) {
+    return StateRegistry.super.<S, V>migrateTimeMapState(
+        savedName,
+        savedCodec,
+        retention,
+        saved -> latch.computeResult(() -> converter.apply(saved)),
+        current);
   }
 
   @Override
@@ -87,6 +118,29 @@ record LatchedStateRegistry(StateRegistry store, FailureLatch latch) implements 
     @Override
     public Codec<A> getAccumulatorCodec() {
       return function.getAccumulatorCodec();
+    }
+  }
+
+  private record LatchedList<V>(ListState<V> state, FailureLatch latch) implements ListState<V> {
+    @Override
+    public void addValue(V value) {
+      latch.runCall(() -> state.addValue(value));
+    }
+
+    @Override
+    public long getSize() {
+      return latch.computeResult(state::getSize);
+    }
+
+    @Override
+    public void forEachValue(Consumer<? super V> action) {
+      latch.runCall(
+          () -> state.forEachValue(value -> latch.runVisitor(() -> action.accept(value))));
+    }
+
+    @Override
+    public void clearValues() {
+      latch.runCall(state::clearValues);
     }
   }
 
