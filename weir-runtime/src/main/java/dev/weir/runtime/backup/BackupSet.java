@@ -1,7 +1,12 @@
 package dev.weir.runtime.backup;
 
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
@@ -10,9 +15,11 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -115,15 +122,43 @@ public final class BackupSet {
         /* isShared= */ false);
   }
 
+  /** Returns the keys of the decisions that reject a record which {@code source} has not read. */
+  public static List<String> listPendingRejections(
+      JobSettings settings, int sourceIndex, SourceSnapshot source) {
+    ClockJumpDecisions decisions = new ClockJumpDecisions(settings.clockJumpDecisions());
+    List<String> keys = new ArrayList<>();
+    for (PartitionPosition position : source.listPositions()) {
+      String partition =
+          PartitionState.formatName(sourceIndex, source.name(), position.partition());
+      decisions
+          .getRecordDecisions(partition)
+          .tailMap(position.offset())
+          .forEach(
+              (offset, isAccepted) -> {
+                if (!isAccepted) keys.add(partition + ":" + offset);
+              });
+    }
+    return keys;
+  }
+
   /** Returns the submission that restores a backup with its job's jar, flags and settings. */
   public JobSubmission createSubmission(@Nullable Long checkpoint) throws IOException {
     BackupManifest manifest = readManifest(checkpoint);
     JobSettings settings = manifest.configuration().settings();
+    // Without one of the other decisions on records, the job at worst halts and asks for it.
+    Map<String, Boolean> decisions =
+        new TreeMap<>(settings.withoutRecordDecisions().clockJumpDecisions());
+    List<SourceSnapshot> sources =
+        CheckpointManifest.FORMAT
+            .readDocument(objects, manifest.checkpoint().manifestObject())
+            .sources();
+    for (int index = 0; index < sources.size(); index++)
+      listPendingRejections(settings, index, sources.get(index))
+          .forEach(key -> decisions.put(key, false));
     return new JobSubmission(
         name,
         JobRecord.readDefinition(objects, manifest.configuration().definitionObject()),
-        // In a mirror of the input, an offset is that of another record.
-        settings.withoutRecordDecisions(),
+        settings.withDecisions(decisions),
         /* isUpgrade= */ false,
         new SavepointOrigin(
             SavepointOrigin.createBackupId(name),

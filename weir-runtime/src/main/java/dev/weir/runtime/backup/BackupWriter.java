@@ -27,6 +27,7 @@ import dev.weir.state.table.Table;
 import dev.weir.state.table.TableLocation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -160,12 +161,24 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Requires the results of all copies. A repetition of the latest backup stores nothing. */
   public void completeBackup(
-      List<TableCopy.Result> results, Map<String, List<String>> fingerprintsBySource)
+      List<TableCopy.Result> results, Map<String, List<String>> newFingerprints)
       throws IOException {
     results.forEach(result -> copyNames.putAll(result.copyNames()));
-    if (latest != null
-        && latest.checkpoint().checkpoint() == checkpoint.checkpoint()
-        && latest.configuration().equals(configuration)
+    BackupManifest repeated =
+        latest != null && latest.checkpoint().checkpoint() == checkpoint.checkpoint()
+            ? latest
+            : null;
+    Map<String, List<String>> fingerprintsBySource = new TreeMap<>(newFingerprints);
+    // The input may have been lost, or have returned, since the backup that this one repeats.
+    if (repeated != null)
+      repeated
+          .fingerprintsBySource()
+          .forEach(
+              (source, earlier) ->
+                  fingerprintsBySource.merge(source, earlier, BackupWriter::selectMoreComplete));
+    if (repeated != null
+        && repeated.configuration().equals(configuration)
+        && repeated.fingerprintsBySource().equals(fingerprintsBySource)
         && latestNames.containsAll(copyNames.values())) return;
     String uniqueId = scheduler.createUniqueId();
     Map<StateHandle, StateHandle> copiedHandles = storeRoots(uniqueId);
@@ -195,6 +208,12 @@ public final class BackupWriter implements AutoCloseable {
             configuration,
             fingerprintsBySource),
         uniqueId);
+  }
+
+  private static List<String> selectMoreComplete(List<String> current, List<String> earlier) {
+    return Collections.frequency(current, "") < Collections.frequency(earlier, "")
+        ? current
+        : earlier;
   }
 
   private Map<StateHandle, StateHandle> storeRoots(String uniqueId) throws IOException {

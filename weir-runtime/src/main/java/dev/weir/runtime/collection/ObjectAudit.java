@@ -1,5 +1,6 @@
 package dev.weir.runtime.collection;
 
+import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.state.StateHandle;
@@ -13,6 +14,7 @@ import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Table;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,6 +89,22 @@ public final class ObjectAudit {
     expectedNames.addAll(minSizes.keySet());
     losses.putAll(findLosses(minSizes));
     return losses;
+  }
+
+  /**
+   * Returns those of an import's {@code manifestNames} whose objects all exist, or all if there are
+   * none. Of two builds that end together, the first may delete the tables of the second.
+   */
+  public List<String> selectCompleteManifests(List<String> manifestNames) throws IOException {
+    if (manifestNames.size() == 1) return manifestNames;
+    List<String> completeNames = new ArrayList<>();
+    for (String name : manifestNames) {
+      List<StateHandle> handles =
+          CheckpointManifest.FORMAT.readDocument(objects, name).streamHandles().toList();
+      if (findLosses(handles, List.of(), /* readAheadExecutor= */ _ -> {}).isEmpty())
+        completeNames.add(name);
+    }
+    return completeNames.isEmpty() ? manifestNames : completeNames;
   }
 
   /** Each of {@code handles} must have a root. */

@@ -5,6 +5,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.state.storage.CorruptObjectException;
@@ -100,6 +101,8 @@ public final class ShareMarkers {
       if (hasOwnShares(record)) checkedIds.add(record.id());
     }
     Set<String> savepointNames = readFullNames(parentId, savepoint.manifestObject());
+    // An ancestor, and its other forks, have objects in common with the savepoint too.
+    savepointNames.removeIf(name -> !name.startsWith(JobRecord.getPrefix(parentId)));
     for (ObjectInfo object : storedObjects) {
       Matcher path = OBJECT_PATTERN.matcher(object.name());
       if (!path.matches() || !ObjectNames.isManifestName(path.group("name"))) continue;
@@ -120,9 +123,9 @@ public final class ShareMarkers {
       return GarbageFinder.readReferences(platform.objects().withPrefix(prefix), manifestName)
           .stream()
           .map(name -> ObjectNames.resolveName(prefix, name))
-          .collect(Collectors.toSet());
+          .collect(Collectors.toCollection(HashSet::new));
     } catch (ObjectNotFoundException | CorruptObjectException _) {
-      return Set.of();
+      return new HashSet<>();
     }
   }
 
@@ -164,6 +167,8 @@ public final class ShareMarkers {
 
   /** Returns whether the fork has a manifest for which the metadata does not account. */
   private boolean isUnknownFork(String name, String id) throws IOException {
+    // Earlier revisions have marked the import from which the job has started.
+    if (id.startsWith(SavepointOrigin.IMPORT_ID_PREFIX)) return false;
     Optional<JobRecord> record = findRecord(name).filter(found -> found.id().equals(id));
     if (record.filter(ShareMarkers::hasOwnShares).isPresent()) return false;
     ObjectAudit audit = new ObjectAudit(platform.objects().withPrefix(JobRecord.getPrefix(id)));

@@ -75,6 +75,10 @@ public record JobSettings(
   public JobSettings withoutRecordDecisions() {
     Map<String, Boolean> decisions = new TreeMap<>(clockJumpDecisions);
     decisions.keySet().removeIf(ClockJumpDecisions::isRecordKey);
+    return withDecisions(decisions);
+  }
+
+  public JobSettings withDecisions(Map<String, Boolean> decisions) {
     return new JobSettings(
         parallelism, checkpointIntervalMillis, minWorkerCount, decisions, jobMemoryBytes);
   }

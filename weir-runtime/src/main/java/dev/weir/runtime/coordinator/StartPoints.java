@@ -93,15 +93,23 @@ final class StartPoints {
     return stored.thenApply(this::checkOutputEnded);
   }
 
-  /** The check of an old output settles its transactions, which would fence a running job. */
+  /**
+   * The check of an old output settles its transactions, which would fence a running job. It also
+   * publishes a sink's backlog, of which the job's record would not learn.
+   */
   private StartPoint checkOutputEnded(StartPoint startPoint) {
     for (JobController job : jobs.listJobs()) {
       JobRecord record = getRecord(job);
-      if (startPoint.continuesOutput()
-          && record.id().equals(startPoint.jobId())
-          && job.needsCode()) {
+      if (!startPoint.continuesOutput() || !record.id().equals(startPoint.jobId())) continue;
+      if (job.needsCode()) {
         throw RequestException.createRefusal(
             "The job %s, which has the id %s, is running, so its output has no end to continue. Stop it first, or add --ignore-old-output to get a copy of its state."
+                .formatted(record.name(), record.id()));
+      }
+      if (record.checkpoints().sinks().size() > 1
+          && !record.checkpoints().unpublished().isEmpty()) {
+        throw RequestException.createRefusal(
+            "The job %s, which has the id %s, has unpublished output, so its sinks may end at different checkpoints. Resume and stop it first, or add --ignore-old-output to get a copy of its state."
                 .formatted(record.name(), record.id()));
       }
     }

@@ -13,6 +13,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.collection.GarbageFinder;
+import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.concurrent.ParallelCalls;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -376,10 +377,9 @@ public final class StateImport {
   private void deleteUnusedObjects(List<String> dataNames) throws IOException {
     List<String> names = new ArrayList<>(dataNames);
     Set<String> usedNames = new HashSet<>();
-    for (String objectName : names) {
-      if (ObjectNames.isManifestName(objectName))
-        usedNames.addAll(GarbageFinder.readReferences(objects, objectName));
-    }
+    List<String> manifestNames = names.stream().filter(ObjectNames::isManifestName).toList();
+    for (String manifestName : new ObjectAudit(objects).selectCompleteManifests(manifestNames))
+      usedNames.addAll(GarbageFinder.readReferences(objects, manifestName));
     names.removeAll(usedNames);
     names.addAll(listNames(ImportObjects.WORK_PREFIX).toList());
     objects.deleteObjects(names);

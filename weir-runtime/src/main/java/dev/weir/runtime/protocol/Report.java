@@ -106,7 +106,11 @@ public sealed interface Report {
 
   record TablesChecked(String requestId, TableCheck.Result result) implements StoreReport {}
 
-  record BackupPrepared(String requestId, Map<String, List<String>> fingerprintsBySource)
+  /** {@code failuresBySource} tells why all fingerprints of a source are empty. */
+  record BackupPrepared(
+      String requestId,
+      Map<String, List<String>> fingerprintsBySource,
+      Map<String, String> failuresBySource)
       implements StoreReport {}
 
   record TablesCopied(String requestId, TableCopy.Result result) implements StoreReport {}

@@ -343,7 +343,12 @@ final class SinkPublisher implements SessionContext {
             .metadata()
             .readEntry(key)
             .orElseThrow(() -> new IOException("The metadata store has no record " + key));
-    long currentEpoch = JobRecord.FORMAT.decodeDocument(key, entry.value()).epoch();
+    JobRecord record = JobRecord.FORMAT.decodeDocument(key, entry.value());
+    // The next job with the name of a deleted one counts its epochs from 1 again.
+    if (record.isDeleted() || !record.id().equals(deployment.attempt().jobId()))
+      throw new FencedException(
+          "The job with id %s was deleted".formatted(deployment.attempt().jobId()));
+    long currentEpoch = record.epoch();
     if (currentEpoch != getEpoch())
       throw new FencedException(
           "Epoch %d was replaced by epoch %d".formatted(getEpoch(), currentEpoch));

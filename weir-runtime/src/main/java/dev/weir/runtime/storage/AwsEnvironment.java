@@ -17,6 +17,9 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
 /** The environment variables that configure S3. A blank variable counts as absent. */
 record AwsEnvironment(Map<String, String> variables) {
+  private static final String MISSING_REGION_MESSAGE =
+      "S3 needs AWS_REGION, or AWS_ENDPOINT_URL for another server";
+
   /** Returns the value of the first of {@code names} that is set. */
   Optional<String> findVariable(String... names) {
     return Stream.of(names)
@@ -58,16 +61,16 @@ record AwsEnvironment(Map<String, String> variables) {
             .formatted(endpoint.getHost()));
   }
 
-  Region findRegion(boolean hasEndpoint) throws IOException {
+  Region findRegion(boolean hasEndpoint, boolean isIsolated) throws IOException {
     Optional<String> name = findVariable("AWS_REGION", "AWS_DEFAULT_REGION");
     if (name.isPresent() || hasEndpoint) {
       return name.map(Region::of).orElse(Region.US_EAST_1);
     }
+    if (isIsolated) throw new StoreRefusedException(MISSING_REGION_MESSAGE, null);
     try {
       return DefaultAwsRegionProviderChain.builder().build().getRegion();
     } catch (SdkException e) {
-      throw new StoreRefusedException(
-          "S3 needs AWS_REGION, or AWS_ENDPOINT_URL for another server", e);
+      throw new StoreRefusedException(MISSING_REGION_MESSAGE, e);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -23,6 +24,7 @@ import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsPr
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileLocation;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
@@ -43,8 +45,9 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
               + "|(credential|web_identity|sso|login)_.*");
 
   /** Returns the provider of the first configured source, after it has given credentials once. */
-  static RefreshingProvider createProvider(AwsEnvironment environment) throws IOException {
-    AwsIdentity identity = selectIdentity(environment);
+  static RefreshingProvider createProvider(
+      AwsEnvironment environment, @Nullable IsolatedAwsSettings isolated) throws IOException {
+    AwsIdentity identity = selectIdentity(environment, isolated);
     AwsCredentialsProvider provider = null;
     try {
       provider = identity.providerFactory().get();
@@ -83,11 +86,14 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
     }
   }
 
-  private static AwsIdentity selectIdentity(AwsEnvironment environment) throws IOException {
+  private static AwsIdentity selectIdentity(
+      AwsEnvironment environment, @Nullable IsolatedAwsSettings isolated) throws IOException {
     if (hasVariablePair(environment, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")) {
       return new AwsIdentity(
           "AWS_ACCESS_KEY_ID", () -> StaticCredentialsProvider.create(readKeys(environment)));
     }
+    if (isolated != null)
+      return isolated.findIdentity().orElseGet(AwsIdentity::getInstanceIdentity);
     if (System.getProperty("aws.accessKeyId") != null) {
       return new AwsIdentity(
           "the system property aws.accessKeyId", SystemPropertyCredentialsProvider::create);
@@ -112,13 +118,17 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
         .isPresent()) {
       return new AwsIdentity("the container", ContainerCredentialsProvider::create);
     }
+    return getInstanceIdentity();
+  }
+
+  private static AwsIdentity getInstanceIdentity() {
     return new AwsIdentity(
         "the EC2 instance, which is the default without AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
         InstanceProfileCredentialsProvider::create);
   }
 
   /** The SDK also takes the endpoint from the profile or a system property. Sends no request. */
-  private static void checkStsEndpoint(AwsEnvironment environment) throws IOException {
+  static void checkStsEndpoint(AwsEnvironment environment) throws IOException {
     environment
         .parseEndpoints("AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL")
         .forEach(environment::checkEncryption);
@@ -137,7 +147,7 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
   }
 
   /** Returns whether both variables are set, and throws if only one is. */
-  private static boolean hasVariablePair(AwsEnvironment environment, String first, String second) {
+  static boolean hasVariablePair(AwsEnvironment environment, String first, String second) {
     boolean hasFirst = environment.findVariable(first).isPresent();
     if (hasFirst == environment.findVariable(second).isPresent()) return hasFirst;
     throw new ConfigurationException(
@@ -154,6 +164,10 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
         : AwsBasicCredentials.create(accessKey, secretKey);
   }
 
+  static boolean hasIdentity(Profile profile) {
+    return profile.properties().keySet().stream().anyMatch(IDENTITY_PROPERTY.asMatchPredicate());
+  }
+
   /** A file that cannot be read or parsed may name an identity, so it counts as one. */
   private static boolean hasDefaultProfileIdentity() {
     Stream<Path> files =
@@ -161,9 +175,10 @@ record AwsIdentity(String description, Supplier<AwsCredentialsProvider> provider
             ProfileFileLocation.credentialsFilePath(), ProfileFileLocation.configurationFilePath());
     if (files.anyMatch(file -> Files.exists(file) && !Files.isReadable(file))) return true;
     try {
-      return ProfileFile.defaultProfileFile().profile("default").stream()
-          .flatMap(profile -> profile.properties().keySet().stream())
-          .anyMatch(IDENTITY_PROPERTY.asMatchPredicate());
+      return ProfileFile.defaultProfileFile()
+          .profile("default")
+          .filter(AwsIdentity::hasIdentity)
+          .isPresent();
     } catch (IllegalArgumentException _) {
       return true;
     }

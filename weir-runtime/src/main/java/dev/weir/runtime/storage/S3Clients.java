@@ -17,6 +17,11 @@ record S3Clients(
     implements AutoCloseable {
   static S3Clients createClients(Map<String, String> variables, String bucket) throws IOException {
     AwsEnvironment environment = new AwsEnvironment(variables);
+    IsolatedAwsSettings isolated = null;
+    if (!variables.equals(System.getenv())) {
+      isolated = new IsolatedAwsSettings(environment, new AwsEnvironment(System.getenv()));
+      environment = isolated.applyProfile();
+    }
     List<URI> uris =
         environment.parseEndpoints("WEIR_S3_ENDPOINTS", "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL");
     uris.forEach(environment::checkEncryption);
@@ -25,9 +30,14 @@ record S3Clients(
             .findVariable(MinioLayout.VARIABLE)
             .map(text -> new MinioLayout(text, uris.size()))
             .orElse(null);
-    Region region = environment.findRegion(!uris.isEmpty());
-    URI awsBucketUri = uris.isEmpty() ? resolveBucketUri(environment, region, bucket) : null;
-    AwsIdentity.RefreshingProvider credentials = AwsIdentity.createProvider(environment);
+    Region region = environment.findRegion(!uris.isEmpty(), /* isIsolated= */ isolated != null);
+    URI awsBucketUri = null;
+    if (uris.isEmpty())
+      awsBucketUri =
+          isolated == null
+              ? resolveBucketUri(environment, region, bucket)
+              : isolated.resolveBucketUri(region, bucket);
+    AwsIdentity.RefreshingProvider credentials = AwsIdentity.createProvider(environment, isolated);
     List<S3Endpoint> endpoints = new ArrayList<>();
     for (URI uri : uris) {
       URI bucketUri = URI.create(uri.toString().replaceFirst("/*$", "/") + bucket);

@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.backup.BackupManifest;
@@ -18,6 +19,7 @@ import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,19 +35,27 @@ record BackupInputs(Platform platform, JobCatalog catalog) {
     copyJar(command);
     JobCatalog.LoadedJob job = catalog.loadJob(command.jobId(), command.definitionObject(), null);
     Map<String, List<String>> fingerprintsBySource = new TreeMap<>();
+    Map<String, String> failuresBySource = new TreeMap<>();
     for (SourceSnapshot source : command.sources()) {
       SourceNode<?> node = findNode(job, source).orElse(null);
       if (node == null) continue;
-      List<String> fingerprints =
-          JobScheduler.callWithClassLoader(
-              job.classLoader(),
-              () ->
-                  RetryingObjectStore.callThroughOutage(
-                      platform.scheduler(),
-                      () -> node.source().fingerprintPositions(source.listPositions())));
-      fingerprintsBySource.put(source.name(), List.copyOf(fingerprints));
+      try {
+        List<String> fingerprints =
+            JobScheduler.callWithClassLoader(
+                job.classLoader(),
+                () ->
+                    RetryingObjectStore.callThroughOutage(
+                        platform.scheduler(),
+                        () -> node.source().fingerprintPositions(source.listPositions())));
+        fingerprintsBySource.put(source.name(), List.copyOf(fingerprints));
+      } catch (IOException | RuntimeException failure) {
+        // The state is intact, and may be all that is left of this site.
+        fingerprintsBySource.put(
+            source.name(), Collections.nCopies(source.partitions().size(), ""));
+        failuresBySource.put(source.name(), String.valueOf(failure.getMessage()));
+      }
     }
-    return new Report.BackupPrepared(command.requestId(), fingerprintsBySource);
+    return new Report.BackupPrepared(command.requestId(), fingerprintsBySource, failuresBySource);
   }
 
   /** The backup's definition already protects the jar from the collector of that store. */
@@ -88,12 +98,29 @@ record BackupInputs(Platform platform, JobCatalog catalog) {
               : JobScheduler.callWithClassLoader(
                   job.classLoader(),
                   () -> node.source().translatePositions(source.listPositions(), fingerprints));
+      if (!positions.equals(source.listPositions()))
+        checkNoRejection(command, backup, sources.size(), source);
       List<PartitionState> partitions = new ArrayList<>();
       for (PartitionState partition : source.partitions())
         partitions.add(partition.withPosition(positions.get(partitions.size())));
       sources.add(new SourceSnapshot(source.name(), partitions, source.isTable()));
     }
     return manifest.withState(sources, manifest.operators());
+  }
+
+  /** In a mirror of the input, an offset may be that of another record. */
+  private static void checkNoRejection(
+      Command.Prepare command, BackupManifest backup, int sourceIndex, SourceSnapshot source) {
+    List<String> keys =
+        new ArrayList<>(
+            BackupSet.listPendingRejections(
+                command.configuration().settings(), sourceIndex, source));
+    keys.retainAll(
+        BackupSet.listPendingRejections(backup.configuration().settings(), sourceIndex, source));
+    if (keys.isEmpty()) return;
+    throw new ConfigurationException(
+        "The backup's job would have rejected the record at %1$s, and source %2$s now reads a mirror. Add --on-clock-jump %1$s=unset, and reject that record by its offset in the mirror."
+            .formatted(keys.getFirst(), source.name()));
   }
 
   private static Optional<SourceNode<?>> findNode(JobCatalog.LoadedJob job, SourceSnapshot source) {

@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Sinks;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -13,6 +14,7 @@ import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +72,37 @@ final class BacklogRepairTest {
             assertThat(lake.getPublications().getLast().commit().checkpoint()).isEqualTo(end);
             next.stopNodes();
           }
+        });
+  }
+
+  @Test
+  void refusesRepairOfAJobThatThisClusterCanStillResume() {
+    ScriptedRun.runSeeds(
+        SETTINGS,
+        run -> run.job.addSink(run.cluster, SINK, "accounts", "windows").setRefusesCommits(true),
+        run -> {
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          var _ =
+              run.client.sendRequest(
+                  control -> control.cancelJob(run.job.getName()).thenApply(_ -> true), TIMEOUT);
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          SimulatedSink lake = run.job.listSinks().getLast();
+          lake.setRefusesCommits(false);
+          CommitRecord end = run.job.findLastCommit().orElseThrow();
+          MonitoredJob copy =
+              new MonitoredJob("copy", run.cluster, SETTINGS, run.input.getSources(), run.job);
+          run.otherJobsByName.put("copy", copy);
+          JobSubmission submission =
+              new Operator(run.cluster, SETTINGS, copy)
+                  .createSubmission(
+                      3, "/", new SavepointOrigin(end.jobId(), end.checkpoint(), false, false));
+
+          assertThatThrownBy(
+                  () ->
+                      run.client.sendRequest(
+                          control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))
+              .hasMessageContaining("Resume and stop it first");
+          assertThat(lake.getPublications()).isEmpty();
         });
   }
 

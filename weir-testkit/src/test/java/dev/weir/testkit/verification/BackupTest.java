@@ -5,12 +5,16 @@ import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.JobHaltedException;
+import dev.weir.api.source.Source;
 import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.storage.DirectoryObjectStore;
 import dev.weir.state.Snapshots;
@@ -19,6 +23,7 @@ import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -221,6 +227,68 @@ final class BackupTest {
 
           Files.createDirectories(directory.resolve(PREFIX));
           verifyBackup(createBackup(JOB_NAME, null, 3).checkpoint());
+        });
+  }
+
+  @Test
+  void backsUpStateWhoseInputIsLostAndKeepsEarlierBackups() {
+    runScript(
+        () -> {
+          AtomicBoolean isLost = new AtomicBoolean();
+          startJobWithSecondInput(
+              "fingerprintPositions",
+              (_, original) -> {
+                if (isLost.get()) throw new JobHaltedException("The topic was deleted");
+                return original.call();
+              });
+          long first = createBackup("other", null, 1).checkpoint();
+          run.sleepFor(Duration.ofSeconds(3));
+          isLost.set(true);
+          BackupResult second = createBackup("other", null, 1);
+
+          assertThat(second.warnings())
+              .anyMatch(warning -> warning.contains("The topic was deleted"));
+          verifyBackup(first);
+          verifyBackup(second.checkpoint());
+        });
+  }
+
+  private void startJobWithSecondInput(String methodName, CopyingCluster.Interceptor interceptor) {
+    SimulatedSource<Long> source = run.cluster.addSource(false);
+    source.addPartition(CountingCluster.listEntries(0, 10), 1, 10);
+    run.sourcesByName.put(
+        "second",
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class, source, methodName, interceptor));
+    run.addSink("other");
+    run.submitJob("other", Map.of("output", "other", "second-input", "second"), null);
+    run.sleepFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void restoresOnlyTheRejectionsOfUnreadRecords() {
+    runScript(
+        () -> {
+          run.addSink("other");
+          JobSubmission current = run.sendRequest(control -> control.getSubmission(JOB_NAME));
+          Map<String, Boolean> decisions = Map.of("0:5", true, "0:5000", false, "0:6000", true);
+          JobSubmission submission =
+              new JobSubmission(
+                  "other",
+                  new JobDefinition(JOB_NAME, null, Map.of("output", "other"), "/", Map.of()),
+                  current.settings().withDecisions(decisions),
+                  false,
+                  null);
+          run.sendRequest(control -> control.submitJob(submission).thenApply(_ -> true));
+          run.sleepFor(Duration.ofSeconds(5));
+          createBackup("other", null, 1);
+
+          assertThat(
+                  new BackupSet(target, NAME)
+                      .createSubmission(null)
+                      .settings()
+                      .clockJumpDecisions())
+              .isEqualTo(Map.of("0:5000", false));
         });
   }
 

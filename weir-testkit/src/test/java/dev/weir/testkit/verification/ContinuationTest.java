@@ -1,6 +1,7 @@
 package dev.weir.testkit.verification;
 
 import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
+import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,8 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.state.KeyGroups;
+import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.testkit.simulation.SimulatedCluster;
@@ -249,6 +252,40 @@ final class ContinuationTest {
     next.getMetadata().restoreBackup(Map.of());
     run.switchCluster(next);
     return jobId;
+  }
+
+  @Test
+  void startsFromTheManifestOfAnImportWhoseTablesARivalBuildHasLeft() {
+    run.runScript(
+        () -> {
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
+          ObjectStore objects =
+              run.cluster.getStoredObjects().withPrefix(JobRecord.getPrefix(origin.jobName()));
+          try {
+            CheckpointManifest manifest =
+                CheckpointManifest.FORMAT.readDocument(
+                    objects, run.readRecord().checkpoints().saved().manifestObject());
+            StateHandle lost =
+                new StateHandle(
+                    KeyGroups.getRange(0, 1), "data/000000000001-e0-lost", 0, 100, 100, 0, 0);
+            CheckpointManifest rival =
+                manifest.withState(
+                    manifest.sources(),
+                    List.of(manifest.operators().getFirst().withHandles(List.of(lost))));
+            objects.putObject(
+                "data/000000000001-e0-manifest-rival",
+                CheckpointManifest.FORMAT.encodeDocument(rival));
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+          SimulatedSink sink = run.addSink("child");
+          run.submitJob("child", Map.of("output", "child"), origin);
+          run.addNumbers(KEY_COUNT, KEY_COUNT + 1, Duration.ofMillis(1));
+          run.sleepFor(Duration.ofSeconds(30));
+
+          assertThat(CountingCluster.readRows(sink, "counts"))
+              .containsExactly(List.of((long) KEY_COUNT, 2L));
+        });
   }
 
   private static SavepointOrigin createOrigin(String job, long checkpoint) {

@@ -18,6 +18,9 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.EventLoop;
@@ -213,6 +216,42 @@ final class CountingCluster implements AutoCloseable {
     ClusterClient client = new ClusterClient(cluster);
     assertThat(loop.waitUntil(() -> client.findStatus().isPresent(), TIMEOUT)).isTrue();
     return client.sendRequest(request, TIMEOUT).orElseThrow();
+  }
+
+  /** Copies the stopped job's objects, and last its manifest, as an import has them. */
+  SavepointOrigin storeAsImport(String name, long savepoint) {
+    sleepFor(Duration.ofSeconds(5));
+    SavepointOrigin origin =
+        new SavepointOrigin(SavepointOrigin.IMPORT_ID_PREFIX + name, savepoint, false, true);
+    ObjectStore source =
+        cluster.getStoredObjects().withPrefix(JobRecord.getPrefix(readRecord().id()));
+    ObjectStore target =
+        cluster.getStoredObjects().withPrefix(JobRecord.getPrefix(origin.jobName()));
+    try {
+      for (ObjectInfo object : source.listObjects(ObjectNames.DATA_PREFIX)) {
+        if (!ObjectNames.isManifestName(object.name()))
+          target.putObject(object.name(), source.getObject(object.name()));
+      }
+      String manifestObject = readRecord().checkpoints().saved().manifestObject();
+      target.putObject(manifestObject, source.getObject(manifestObject));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return origin;
+  }
+
+  void shareImport(SavepointOrigin origin) {
+    try {
+      cluster
+          .getStoredObjects()
+          .putObject(
+              JobRecord.getPrefix(origin.jobName())
+                  + SavepointOrigin.SHARED_IMPORT_PREFIX
+                  + "marker",
+              new byte[1]);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   JobRecord readRecord() {

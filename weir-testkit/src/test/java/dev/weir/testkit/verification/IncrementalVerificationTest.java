@@ -18,7 +18,6 @@ import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SnapshotRoot;
-import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.table.Table;
 import dev.weir.testkit.simulation.ClusterSettings;
@@ -278,12 +277,8 @@ final class IncrementalVerificationTest {
     runScript(
         DISK_BYTES,
         table -> {
-          SavepointOrigin origin =
-              new SavepointOrigin(
-                  SavepointOrigin.IMPORT_ID_PREFIX + "history", run.stopJob(), false, true);
-          run.sleepFor(Duration.ofSeconds(5));
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
           String importPrefix = JobRecord.getPrefix(origin.jobName());
-          storeAsImport(importPrefix);
           if (isDamaged) {
             store.invertRangeSilently(
                 importPrefix + table.getObjectName(), table.getLocation().offset(), 1);
@@ -382,22 +377,6 @@ final class IncrementalVerificationTest {
     run.addSink("other");
     run.submitJob("other", Map.of("output", "other"), origin);
     run.sleepFor(Duration.ofSeconds(10));
-  }
-
-  /** Copies the stopped job's objects, and last its manifest, as an import has them. */
-  private void storeAsImport(String importPrefix) {
-    String prefix = getPrefix(JOB_NAME);
-    try {
-      for (var object : store.listObjects(prefix + ObjectNames.DATA_PREFIX)) {
-        String name = object.name().substring(prefix.length());
-        if (!ObjectNames.isManifestName(name))
-          store.putObject(importPrefix + name, store.getObject(object.name()));
-      }
-      String manifestObject = run.readRecord().checkpoints().saved().manifestObject();
-      store.putObject(importPrefix + manifestObject, store.getObject(prefix + manifestObject));
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 
   /** Changes the stored mark so that a periodic pass is due, and its part has {@code table}. */

@@ -4,7 +4,11 @@ import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
 import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.SessionContext;
+import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
@@ -15,6 +19,7 @@ import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.SimulatedCluster;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +62,61 @@ final class JobDeletionTest {
           restartNode("coordinator0");
           run.sendRequest(control -> control.deleteJob(JOB_NAME, tag).thenApply(_ -> true));
           assertThat(findStatus(JOB_NAME).orElseThrow().recoveries()).isEmpty();
+        });
+  }
+
+  @Test
+  void fencesPublisherOfDeletedJobWhoseSuccessorHasTheSameEpoch() {
+    run.runScript(
+        () -> {
+          List<SessionContext> contexts = new ArrayList<>();
+          run.sinksByName.put(
+              "observed",
+              CopyingCluster.<Sink>interceptMethod(
+                  Sink.class,
+                  run.addSink("observed"),
+                  "openSession",
+                  (arguments, original) -> {
+                    contexts.add((SessionContext) arguments[0]);
+                    return original.call();
+                  }));
+          run.submitJob("other", Map.of("output", "observed"), null);
+          run.sleepFor(Duration.ofSeconds(5));
+          stopJob("other");
+          deleteJob("other");
+          List<Throwable> failures = new ArrayList<>();
+          run.sinksByName.put(
+              "second",
+              CopyingCluster.<Sink>interceptMethod(
+                  Sink.class,
+                  run.addSink("second"),
+                  "openSession",
+                  (_, original) -> {
+                    failures.add(catchThrowable(contexts.getLast()::checkEpoch));
+                    return original.call();
+                  }));
+          run.submitJob("other", Map.of("output", "second"), null);
+          run.sleepFor(Duration.ofSeconds(5));
+
+          assertThat(run.readRecord("other").epoch()).isEqualTo(contexts.getLast().getEpoch());
+          assertThat(failures).isNotEmpty().allMatch(FencedException.class::isInstance);
+        });
+  }
+
+  @Test
+  void deletesJobThatSharesTheTablesOfAnImport() {
+    run.runScript(
+        () -> {
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
+          run.shareImport(origin);
+          run.addSink("child");
+          run.submitJob("child", Map.of("output", "child"), origin);
+          String id = getId("child");
+          stopJob("child");
+          deleteJob("child");
+
+          assertThat(listObjects(id)).isEmpty();
+          assertThat(run.readRecord("child").isDeleted()).isFalse();
         });
   }
 

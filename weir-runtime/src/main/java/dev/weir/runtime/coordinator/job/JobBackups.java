@@ -49,13 +49,22 @@ public final class JobBackups {
   }
 
   public CompletableFuture<BackupResult> createBackup(BackupRequest request) {
+    return queueBackup(request, /* needsInput= */ false);
+  }
+
+  /** Fails while the input cannot be read, because nobody would see the warning. */
+  CompletableFuture<BackupResult> createScheduledBackup(BackupRequest request) {
+    return queueBackup(request, /* needsInput= */ true);
+  }
+
+  private CompletableFuture<BackupResult> queueBackup(BackupRequest request, boolean needsInput) {
     CompletableFuture<BackupResult> result =
-        latestBackup.exceptionally(_ -> null).thenCompose(_ -> startBackup(request));
+        latestBackup.exceptionally(_ -> null).thenCompose(_ -> startBackup(request, needsInput));
     latestBackup = result;
     return result;
   }
 
-  private CompletableFuture<BackupResult> startBackup(BackupRequest request) {
+  private CompletableFuture<BackupResult> startBackup(BackupRequest request, boolean needsInput) {
     JobRecord record = job.getRecord();
     CheckpointRef checkpoint =
         request.savepoint() != null
@@ -68,11 +77,15 @@ public final class JobBackups {
     return job.retained()
         .retainForCopy(
             new PendingCopy(checkpoint, target),
-            () -> writeBackup(request, target, record, checkpoint));
+            () -> writeBackup(request, needsInput, target, record, checkpoint));
   }
 
   private CompletableFuture<BackupResult> writeBackup(
-      BackupRequest request, BackupTarget target, JobRecord record, CheckpointRef checkpoint) {
+      BackupRequest request,
+      boolean needsInput,
+      BackupTarget target,
+      JobRecord record,
+      CheckpointRef checkpoint) {
     return callStores(
             () ->
                 new BackupWriter(
@@ -84,7 +97,7 @@ public final class JobBackups {
         .thenCompose(
             writer ->
                 callStores(writer::planCopies)
-                    .thenCompose(copies -> runCopies(request, record, writer, copies))
+                    .thenCompose(copies -> runCopies(request, needsInput, record, writer, copies))
                     .whenComplete((_, _) -> closeWriter(writer)))
         .whenComplete((_, _) -> runningCopies = List.of())
         .thenCompose(result -> recordTarget(record.id(), target).thenApply(_ -> result));
@@ -111,7 +124,11 @@ public final class JobBackups {
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */
   private CompletableFuture<BackupResult> runCopies(
-      BackupRequest request, JobRecord record, BackupWriter writer, List<TableCopy> copies) {
+      BackupRequest request,
+      boolean needsInput,
+      JobRecord record,
+      BackupWriter writer,
+      List<TableCopy> copies) {
     StoreRequests.Group requests =
         job.leader().storeRequests().createGroup(StoreRequests.Priority.BULK);
     CheckpointManifest manifest = writer.getManifest();
@@ -132,6 +149,10 @@ public final class JobBackups {
             Report.BackupPrepared.class)
         .thenCompose(
             prepared -> {
+              if (needsInput && !prepared.failuresBySource().isEmpty())
+                throw createRefusal(
+                    "Cannot take the backup: "
+                        + prepared.failuresBySource().values().iterator().next());
               List<CompletableFuture<TableCopy.Result>> results =
                   copies.stream().map(copy -> copyTables(requests, copy)).toList();
               runningCopies = results;
@@ -183,8 +204,15 @@ public final class JobBackups {
                     "The position of partition=%d of source %s has no fingerprint, so this backup cannot continue on a mirror of that input."
                         .formatted(fingerprints.indexOf(""), source));
             });
+    prepared
+        .failuresBySource()
+        .forEach(
+            (source, cause) ->
+                warnings.add(
+                    "All earlier backups were kept, because source %s cannot be read: %s"
+                        .formatted(source, cause)));
     try {
-      writer.deleteOldBackups(request.keptCount());
+      if (prepared.failuresBySource().isEmpty()) writer.deleteOldBackups(request.keptCount());
     } catch (IOException failure) {
       warnings.add("Cannot delete old backups: " + failure.getMessage());
     }

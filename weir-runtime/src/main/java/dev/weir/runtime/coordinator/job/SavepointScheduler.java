@@ -125,7 +125,7 @@ public final class SavepointScheduler {
       BackupRequest request, @Nullable SavepointSchedule schedule) {
     return controller
         .getBackups()
-        .createBackup(request)
+        .createScheduledBackup(request)
         .thenCompose(
             result -> {
               result

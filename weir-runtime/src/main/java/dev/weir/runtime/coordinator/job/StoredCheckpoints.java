@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.storage.CorruptObjectException;
@@ -54,6 +55,14 @@ public final class StoredCheckpoints {
           RequestException.Reason.NOT_FOUND,
           "The snapshot store has no intact checkpoint %d of the job with id %s; it has %s"
               .formatted(requested.checkpoint(), jobId, refs.keySet()));
+    }
+    if (jobId.startsWith(SavepointOrigin.IMPORT_ID_PREFIX)) {
+      List<String> completeNames =
+          new ObjectAudit(store.withPrefix(JobRecord.getPrefix(jobId)))
+              .selectCompleteManifests(
+                  manifests.stream().map(CheckpointRef::manifestObject).toList());
+      manifests =
+          manifests.stream().filter(ref -> completeNames.contains(ref.manifestObject())).toList();
     }
     boolean isInputReplaced =
         requested.isInputReplaced() || lacksPositions(store, jobId, manifests.getFirst());
