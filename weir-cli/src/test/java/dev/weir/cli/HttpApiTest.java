@@ -96,7 +96,7 @@ class HttpApiTest extends ProcessTest {
         "POST /api/v1/jobs/counting/stop?generation=999",
         BodyPublishers.ofString("{}"),
         409,
-        "generation");
+        "changed the job");
   }
 
   private void checkInvalidRequests() throws Exception {
