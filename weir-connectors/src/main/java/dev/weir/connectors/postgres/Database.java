@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -56,6 +57,7 @@ final class Database implements AutoCloseable {
   private final Connection connection;
   private final String applicationName;
   private final CallWatchdog watchdog;
+  private final AtomicInteger writerCount = new AtomicInteger();
   private boolean isInTransaction;
 
   /** Null in a connection that only reads, and needs no settings. */
@@ -79,7 +81,25 @@ final class Database implements AutoCloseable {
   static Database openConnection(
       PostgresLocation location, @Nullable String password, Duration checkInterval)
       throws SQLException {
-    String applicationName = createApplicationName();
+    return openConnection(location, password, createApplicationName(), checkInterval);
+  }
+
+  /** Connects with a name by which this connection's successor finds and ends the backend. */
+  Database openWriterConnection(PostgresLocation location, @Nullable String password)
+      throws SQLException {
+    return openConnection(
+        location,
+        password,
+        applicationName + "/" + writerCount.incrementAndGet(),
+        STALL_CHECK_INTERVAL);
+  }
+
+  private static Database openConnection(
+      PostgresLocation location,
+      @Nullable String password,
+      String applicationName,
+      Duration checkInterval)
+      throws SQLException {
     Database database =
         openConnection(
             location,

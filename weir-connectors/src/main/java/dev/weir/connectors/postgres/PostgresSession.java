@@ -11,6 +11,7 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,8 @@ import org.postgresql.copy.CopyIn;
  * One connection that owns the progress row. It never reconnects.
  *
  * <p>Invariant: a transaction writes only to tables that it has locked and then checked, because
- * users may alter a table at any time.
+ * users may alter a table at any time. This connection locks no table of the writers while it waits
+ * for them, because the server could not detect a deadlock with an {@code ALTER TABLE}.
  */
 final class PostgresSession implements SinkSession {
   /** Bounds the rows that the server sorts, or queues triggers for, in one statement. */
@@ -34,7 +36,9 @@ final class PostgresSession implements SinkSession {
   private final WriterPool writers;
   private final Map<String, StreamTable> tablesByStream;
   private final ProgressTable progress;
+  private final TableConstraints constraints;
   private final Optional<CommitRecord> lastCommit;
+  private boolean hasRestoredRows;
 
   PostgresSession(
       PostgresLocation location,
@@ -49,19 +53,24 @@ final class PostgresSession implements SinkSession {
     this.tablesByStream = tablesByStream;
     progress = new ProgressTable(database, location.schema());
     lastCommit = progress.claimOwnership(context);
+    constraints = new TableConstraints(tablesByStream.values());
     for (StreamTable table : tablesByStream.values()) {
-      table.checkDefinition(database);
-      if (table.isVersioned()) restorePublishedRows(table);
+      var _ = table.checkDefinition(database);
     }
-    checkLogged();
+    constraints.checkTables(database, progress);
   }
 
-  private void restorePublishedRows(StreamTable table) throws SQLException, IOException {
-    progress.waitForWriters();
-    database.beginTransaction();
-    progress.lockOwnRow();
-    table.getVersions().restorePublishedRows(database, progress.getPublishedCheckpoint());
-    database.commitTransaction();
+  /** Must not precede the first transaction, before which the engine checks the last commit. */
+  private void restorePublishedRows() throws SQLException, IOException {
+    for (StreamTable table : tablesByStream.values()) {
+      if (!table.isVersioned()) continue;
+      progress.waitForWriters();
+      database.beginTransaction();
+      progress.lockOwnRow();
+      table.getVersions().restorePublishedRows(database, progress.getPublishedCheckpoint());
+      database.commitTransaction();
+    }
+    hasRestoredRows = true;
   }
 
   @Override
@@ -72,18 +81,22 @@ final class PostgresSession implements SinkSession {
   @Override
   public SinkTransaction beginTransaction(CommitRecord commit, Map<Shard, Long> rowCounts)
       throws IOException {
+    Map<StreamTable, StreamTable.Definition> definitions = new HashMap<>();
     try {
+      if (!hasRestoredRows) restorePublishedRows();
       database.beginTransaction();
       progress.recordCommit(commit);
       for (StreamTable table : listTables(rowCounts.keySet())) {
+        if (table.isVersioned()) continue;
         table.lockTable(database);
-        table.checkDefinition(database);
-        if (table.isUpsert() && !table.isVersioned()) table.createTemporaryTable(database);
+        definitions.put(table, table.checkDefinition(database));
+        if (table.isUpsert()) table.createTemporaryTable(database);
       }
+      if (!rowCounts.isEmpty()) constraints.deferConstraints(database);
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
-    return new Transaction(rowCounts.keySet());
+    return new Transaction(rowCounts.keySet(), definitions);
   }
 
   @Override
@@ -100,15 +113,13 @@ final class PostgresSession implements SinkSession {
     return Objects.requireNonNull(tablesByStream.get(shard.stream()), shard.stream());
   }
 
-  private void checkLogged() throws SQLException {
-    StreamTable.checkLogged(database, tablesByStream.values(), progress);
-  }
-
   private final class Transaction implements SinkTransaction {
     private final List<StreamTable> tables;
+    private final Map<StreamTable, StreamTable.Definition> definitions;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
 
-    Transaction(Set<Shard> shards) {
+    Transaction(Set<Shard> shards, Map<StreamTable, StreamTable.Definition> definitions) {
+      this.definitions = definitions;
       tables = listTables(shards);
       unwrittenShards.addAll(shards);
     }
@@ -134,7 +145,8 @@ final class PostgresSession implements SinkSession {
         throws SQLException, IOException {
       for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
         boolean hasMoreChunks = copyBatch(database, table, chunk, chunks);
-        if (table.isUpsert()) table.mergeUpserts(database);
+        if (table.isUpsert())
+          table.mergeUpserts(database, Objects.requireNonNull(definitions.get(table)));
         if (!hasMoreChunks) break;
       }
     }
@@ -142,12 +154,17 @@ final class PostgresSession implements SinkSession {
     private void writeVersions(StreamTable table, ChunkIterator chunks)
         throws SQLException, IOException {
       Database writer = writers.takeConnection();
-      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
-        writer.beginTransaction();
-        table.createTemporaryTable(writer);
-        boolean hasMoreChunks = copyBatch(writer, table, chunk, chunks);
-        table.commitVersions(writer, progress);
-        if (!hasMoreChunks) break;
+      try {
+        for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+          writer.beginTransaction();
+          table.createTemporaryTable(writer);
+          boolean hasMoreChunks = copyBatch(writer, table, chunk, chunks);
+          table.commitVersions(writer, progress);
+          if (!hasMoreChunks) break;
+        }
+      } catch (Throwable failure) {
+        writers.discardConnection(writer);
+        throw failure;
       }
       writers.returnConnection(writer);
     }
@@ -163,7 +180,7 @@ final class PostgresSession implements SinkSession {
           if (table.isVersioned()) table.getVersions().deleteRows(database);
         }
         // The lock on a table does not exclude a new partition; only a write locks that.
-        checkLogged();
+        constraints.checkTables(database, progress);
         database.commitTransaction();
         progress.confirmCommit();
       } catch (SQLException exception) {

@@ -63,7 +63,7 @@ final class PostgresSink implements Sink {
       ProgressTable progress = new ProgressTable(database, location.schema());
       for (StreamTable table : tables.values()) table.checkNoForeignRows(database, progress);
       createMissingObjects(database, tables.values(), progress);
-      StreamTable.checkLogged(database, tables.values(), progress);
+      new TableConstraints(tables.values()).checkTables(database, progress);
       return tables.keySet().stream()
           .collect(
               Collectors.toMap(
@@ -81,11 +81,12 @@ final class PostgresSink implements Sink {
   public void checkSavedStreams(
       List<OutputSchema<?>> streams, Map<String, List<String>> savedUpsertKeys) throws IOException {
     try (Database database = Database.openConnection(location, password)) {
-      boolean hasCommit =
-          new ProgressTable(database, location.schema()).readLastCommit().isPresent();
+      ProgressTable progress = new ProgressTable(database, location.schema());
+      boolean hasCommit = progress.readLastCommit().isPresent();
       for (Map.Entry<String, StreamTable> table : describeTables(streams).entrySet()) {
         List<String> savedKey = savedUpsertKeys.get(table.getKey());
         if (savedKey != null) table.getValue().checkContinuation(database, savedKey, hasCommit);
+        else table.getValue().checkNoLeftoverRows(database, progress);
       }
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
@@ -157,7 +158,7 @@ final class PostgresSink implements Sink {
       return new PostgresSession(
           location,
           database,
-          new WriterPool(() -> Database.openConnection(location, password)),
+          new WriterPool(() -> database.openWriterConnection(location, password)),
           tables,
           context);
     } catch (SQLException | IOException | RuntimeException exception) {

@@ -71,6 +71,12 @@ final class ProgressTable {
         database.queryValues("SELECT last_commit FROM " + progressTable).getFirst());
   }
 
+  /** Returns whether a session has ever been opened. */
+  boolean hasBeenClaimed() throws SQLException {
+    return database.hasTable(progressTable)
+        && !database.queryValues("SELECT job_id FROM " + progressTable).contains("");
+  }
+
   /**
    * Makes this connection the only one that may publish, and returns the last commit record. The
    * claim is one statement that commits by itself, so a paused client cannot hold its lock.
@@ -195,15 +201,15 @@ final class ProgressTable {
   }
 
   /**
-   * Ends the previous session's backend, which releases its locks even if its client is paused in
-   * the middle of a COPY. This is for liveness only.
+   * Ends the previous session's backends, which releases their locks even if its client is paused
+   * in the middle of a COPY. This is for liveness only.
    */
   private void terminateOwner(String condition, Object... parameters) throws SQLException {
     try {
       database.queryValues(
           """
           SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE application_name IN (SELECT session_id FROM %s WHERE %s)
+          WHERE split_part(application_name, '/', 1) IN (SELECT session_id FROM %s WHERE %s)
           """
               .formatted(progressTable, condition),
           parameters);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weir.api.JobHaltedException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ final class RowVersions {
   static final String TABLE_PREFIX = "weir_rows_";
   private static final String OLD_PREFIX = "weir_old_";
   private static final String OLD_CHECKPOINT = quoteName(OLD_PREFIX + "weir_checkpoint");
+
+  static final String HAS_OLD_VERSION = OLD_CHECKPOINT + " IS NOT NULL";
 
   private final String table;
   private final String view;
@@ -50,15 +53,44 @@ final class RowVersions {
     return "CREATE INDEX ON %s (weir_deleted) WHERE weir_deleted".formatted(table);
   }
 
-  /** Creates the view, or halts unless it has all columns. {@code OFFSET 0} prevents inlining. */
+  /**
+   * Returns the columns of the table that have two versions. The view may show one that the stream
+   * no longer writes, or that has become part of the key.
+   */
+  List<String> readVersionedColumns(Database database) throws SQLException {
+    return database.queryValues(
+        """
+        SELECT value.attname FROM pg_attribute value JOIN pg_attribute old USING (attrelid)
+        WHERE attrelid = ?::regclass AND old.attname::text = ? || value.attname ORDER BY value.attnum
+        """,
+        table,
+        OLD_PREFIX);
+  }
+
+  /**
+   * Creates the view, or halts unless it has all columns, and selects a version of each that is no
+   * part of the key. {@code OFFSET 0} prevents inlining.
+   */
   void prepareView(Database database, ProgressTable progress) throws SQLException {
     if (database.hasTable(view)) {
       List<String> names =
           database.queryValues(
               "SELECT attname FROM pg_attribute WHERE attrelid = ?::regclass", view);
-      if (names.containsAll(typesByColumn.keySet())) return;
+      List<String> sourceNames =
+          database.queryValues(
+              """
+              SELECT attname FROM pg_rewrite
+              JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid
+              JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid
+              WHERE ev_class = ?::regclass AND refclassid = 'pg_class'::regclass AND attrelid = ?::regclass
+              """,
+              view,
+              table);
+      if (names.containsAll(typesByColumn.keySet())
+          && listValueColumns().stream().allMatch(name -> sourceNames.contains(OLD_PREFIX + name)))
+        return;
       throw new JobHaltedException(
-          "View %1$s lacks a column of the stream. Run this statement and try again, which creates it anew: DROP VIEW %1$s"
+          "View %1$s lacks a column of the stream, or was made for another key. Run this statement and try again, which creates it anew: DROP VIEW %1$s"
               .formatted(view));
     }
     String columns =
@@ -82,18 +114,24 @@ final class RowVersions {
    * Returns the statement that writes the rows of {@code query}, which has the stream's columns and
    * {@code weir_deleted}.
    */
-  String formatMergeStatement(String query, String constraint, long publishedCheckpoint) {
+  String formatMergeStatement(
+      String query, StreamTable.Definition definition, long publishedCheckpoint) {
     String assignments =
-        formatValueColumns(
-            name ->
-                "%1$s = EXCLUDED.%1$s, %2$s = CASE WHEN weir_target.weir_checkpoint <= %3$s THEN weir_target.%1$s ELSE weir_target.%2$s END"
-                    .formatted(quoteName(name), quoteName(OLD_PREFIX + name), publishedCheckpoint));
+        formatAssignments(
+                listValueColumns(), name -> "%1$s = EXCLUDED.%1$s".formatted(quoteName(name)))
+            + ", "
+            + formatAssignments(
+                definition.versionedColumns(),
+                name ->
+                    "%2$s = CASE WHEN weir_target.weir_checkpoint <= %3$s THEN weir_target.%1$s ELSE weir_target.%2$s END"
+                        .formatted(
+                            quoteName(name), quoteName(OLD_PREFIX + name), publishedCheckpoint));
     return "INSERT INTO %s AS weir_target (%s, weir_deleted) %s ON CONFLICT ON CONSTRAINT %s DO UPDATE SET weir_deleted = EXCLUDED.weir_deleted, %s WHERE weir_target.weir_checkpoint <= EXCLUDED.weir_checkpoint"
         .formatted(
             table,
             typesByColumn.keySet().stream().map(Identifiers::quoteName).collect(joining(", ")),
             query,
-            constraint,
+            quoteName(definition.primaryKeyName()),
             assignments);
   }
 
@@ -107,15 +145,29 @@ final class RowVersions {
    * same checkpoint numbers other rows.
    */
   void restorePublishedRows(Database database, long publishedCheckpoint) throws SQLException {
-    database.executeStatement(
-        """
-        UPDATE %s SET weir_deleted = %s IS NULL, %s WHERE weir_checkpoint > %s
-        """
-            .formatted(
-                table,
-                OLD_CHECKPOINT,
-                formatValueColumns(name -> quoteName(name) + " = " + quoteName(OLD_PREFIX + name)),
-                publishedCheckpoint));
+    List<String> columns = new ArrayList<>(readVersionedColumns(database));
+    columns.removeAll(keyColumns);
+    String laterCheckpoint =
+        database
+            .queryValues(
+                """
+                WITH restored AS (
+                  UPDATE %1$s SET weir_deleted = %2$s IS NULL, %3$s WHERE weir_checkpoint > %4$s RETURNING weir_checkpoint)
+                SELECT max(weir_checkpoint) FROM restored WHERE weir_checkpoint > %4$s
+                """
+                    .formatted(
+                        table,
+                        OLD_CHECKPOINT,
+                        formatAssignments(
+                            columns,
+                            name -> quoteName(name) + " = " + quoteName(OLD_PREFIX + name)),
+                        publishedCheckpoint))
+            .getFirst();
+    if (!laterCheckpoint.isEmpty()) {
+      throw new JobHaltedException(
+          "Table %s has published rows of checkpoint %s, but its schema has published only %d. They are another job's, or weir_progress is an older copy. Correct that, and resume."
+              .formatted(table, laterCheckpoint, publishedCheckpoint));
+    }
     deleteRows(database);
   }
 
@@ -123,7 +175,7 @@ final class RowVersions {
     return typesByColumn.keySet().stream().filter(name -> !keyColumns.contains(name)).toList();
   }
 
-  private String formatValueColumns(UnaryOperator<String> formatter) {
-    return listValueColumns().stream().map(formatter).collect(joining(", "));
+  private static String formatAssignments(List<String> columns, UnaryOperator<String> formatter) {
+    return columns.stream().map(formatter).collect(joining(", "));
   }
 }

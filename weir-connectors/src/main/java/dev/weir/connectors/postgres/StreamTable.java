@@ -10,7 +10,6 @@ import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +31,9 @@ final class StreamTable {
 
   /** The bits ROW, BEFORE and INSERT of {@code pg_trigger.tgtype}. */
   private static final int BEFORE_INSERT_ROW_TRIGGER = 0b111;
+
+  /** The bits INSTEAD and INSERT of {@code pg_trigger.tgtype}. */
+  private static final int INSTEAD_OF_INSERT_TRIGGER = 0b1000100;
 
   private final String table;
 
@@ -63,8 +65,12 @@ final class StreamTable {
 
   private final UpsertCheck upsertCheck;
 
-  /** Set by {@link #checkDefinition}. */
-  private @Nullable String primaryKeyName;
+  /**
+   * What the statements of a transaction need to know of the table that it has locked.
+   *
+   * @param versionedColumns those with a published version, also if the stream no longer has them
+   */
+  record Definition(String primaryKeyName, List<String> versionedColumns) {}
 
   StreamTable(String schema, OutputSchema<?> stream, boolean hasWriters) {
     checkUnreservedName(stream.name());
@@ -121,7 +127,7 @@ final class StreamTable {
   void prepareTable(Database database, ProgressTable progress) throws SQLException {
     checkLayout(database);
     if (database.hasTable(table)) {
-      checkDefinition(database);
+      var _ = checkDefinition(database);
       checkNoOtherRequiredColumn(database);
       checkNullableColumns(database);
     } else {
@@ -134,7 +140,16 @@ final class StreamTable {
     List<String> kinds =
         database.queryValues(
             "SELECT relkind FROM pg_class WHERE oid = to_regclass(?)", visibleTable);
-    if (!isUpsert() || kinds.isEmpty() || kinds.contains("v") == (versions != null)) return;
+    if (kinds.isEmpty() || kinds.contains("v") == (versions != null)) return;
+    if (!isUpsert()) {
+      String query =
+          "SELECT 1 FROM pg_trigger WHERE tgrelid = ?::regclass AND tgtype & %1$s = %1$s"
+              .formatted(INSTEAD_OF_INSERT_TRIGGER);
+      if (!database.queryValues(query, table).isEmpty()) return;
+      throw new JobHaltedException(
+          "%s is a view, such as that of an upsert stream with several writers, and the job now writes appends to it. Give the stream a new name."
+              .formatted(table));
+    }
     throw new JobHaltedException(
         "%s is a %s, so the option writers must be %s. To change that, add a sink with another schema."
             .formatted(
@@ -145,6 +160,11 @@ final class StreamTable {
 
   boolean isVersioned() {
     return versions != null;
+  }
+
+  TableConstraints.Target describeTarget() {
+    return new TableConstraints.Target(
+        table, typesByColumn.keySet(), keyColumns, hasDeletes, isVersioned());
   }
 
   RowVersions getVersions() {
@@ -204,15 +224,35 @@ final class StreamTable {
   void checkNoForeignRows(Database database, ProgressTable progress) throws SQLException {
     // The query for rows locks every partition, so only a schema without a commit record runs it.
     // The record is read again, because the rows may be those of a concurrent first commit.
-    if (!database.hasTable(visibleTable)
-        || progress.readLastCommit().isPresent()
-        || database.queryValues("SELECT 1 FROM " + visibleTable + " LIMIT 1").isEmpty()
+    if (progress.readLastCommit().isPresent()
+        || !hasPublishedRows(database, progress)
         || progress.readLastCommit().isPresent()) {
       return;
     }
     throw new JobHaltedException(
         "Table %s has rows, but its schema has no commit record. Choose another schema, or empty the table."
             .formatted(table));
+  }
+
+  /** Halts if this is an upsert stream that is new to the sink, and its table has rows. */
+  void checkNoLeftoverRows(Database database, ProgressTable progress) throws SQLException {
+    if (!isUpsert() || !hasRows(database, "true") || progress.readLastCommit().isEmpty()) return;
+    throw new JobHaltedException(
+        "Table %s has rows, but its upsert stream is new to this sink. Give the stream another name, or empty the table."
+            .formatted(table));
+  }
+
+  /** A first transaction that has failed leaves versions, of which none has a predecessor. */
+  private boolean hasPublishedRows(Database database, ProgressTable progress) throws SQLException {
+    boolean mayHaveOwnRows = isVersioned() && progress.hasBeenClaimed();
+    return hasRows(database, mayHaveOwnRows ? RowVersions.HAS_OLD_VERSION : "true");
+  }
+
+  private boolean hasRows(Database database, String condition) throws SQLException {
+    return database.hasTable(table)
+        && !database
+            .queryValues("SELECT 1 FROM %s WHERE %s LIMIT 1".formatted(table, condition))
+            .isEmpty();
   }
 
   /**
@@ -224,16 +264,18 @@ final class StreamTable {
   }
 
   /** Halts unless the table's columns and primary key fit this stream. */
-  void checkDefinition(Database database) throws SQLException {
-    checkColumns(database);
-    if (!isUpsert()) return;
+  Definition checkDefinition(Database database) throws SQLException {
+    List<String> existingColumns = listExistingColumns(database);
+    checkColumns(existingColumns);
+    if (!isUpsert()) return new Definition("", List.of());
     checkPrimaryKey(database);
-    primaryKeyName =
+    return new Definition(
         database
             .queryValues(
                 "SELECT max(conname::text) FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'p'",
                 table)
-            .getFirst();
+            .getFirst(),
+        versions == null ? List.of() : versions.readVersionedColumns(database));
   }
 
   /** Prepares the open transaction for {@link #mergeUpserts}. */
@@ -257,7 +299,7 @@ final class StreamTable {
    * Moves the temporary rows into the table, in key order. The last row of a key stands. The
    * constraint is named, because a column list also selects unique indexes with a coarser equality.
    */
-  void mergeUpserts(Database database) throws SQLException {
+  void mergeUpserts(Database database, Definition definition) throws SQLException {
     if (deleteCondition != null)
       database.executeStatement("DELETE FROM " + table + " WHERE " + deleteCondition);
     String assignments =
@@ -271,7 +313,7 @@ final class StreamTable {
                 table,
                 columnList,
                 upsertQuery,
-                quoteName(Objects.requireNonNull(primaryKeyName)),
+                quoteName(definition.primaryKeyName()),
                 assignments));
     upsertCheck.checkBatch(database);
     database.executeStatement("TRUNCATE " + temporaryTable);
@@ -282,6 +324,8 @@ final class StreamTable {
    * nothing, and cannot commit its checkpoint either. That commit makes this one durable.
    */
   void commitVersions(Database writer, ProgressTable progress) throws SQLException {
+    lockTable(writer);
+    Definition definition = checkDefinition(writer);
     String query =
         "SELECT %s, %s FROM (%s) last WHERE %s"
             .formatted(
@@ -295,10 +339,7 @@ final class StreamTable {
             "SET LOCAL synchronous_commit = off",
             progress.formatWriterLock(),
             getVersions()
-                .formatMergeStatement(
-                    query,
-                    quoteName(Objects.requireNonNull(primaryKeyName)),
-                    progress.getPublishedCheckpoint()),
+                .formatMergeStatement(query, definition, progress.getPublishedCheckpoint()),
             "TRUNCATE " + temporaryTable));
   }
 
@@ -313,8 +354,7 @@ final class StreamTable {
   }
 
   /** Binary COPY has no types, so a column of another type of equal size would get wrong values. */
-  private void checkColumns(Database database) throws SQLException {
-    List<String> existingColumns = listExistingColumns(database);
+  private void checkColumns(List<String> existingColumns) {
     checkNoTextTimes(existingColumns);
     List<String> missingColumns = new ArrayList<>();
     listStoredColumns()
@@ -389,32 +429,6 @@ final class StreamTable {
     throw new JobHaltedException(
         "Table %1$s requires a value in a nullable column of the stream. Run this statement and try again: ALTER TABLE %1$s %2$s"
             .formatted(table, changes));
-  }
-
-  /** A crash empties an unlogged table, or partition, and leaves the commit records. */
-  static void checkLogged(Database database, Collection<StreamTable> tables, ProgressTable progress)
-      throws SQLException {
-    List<String> names = new ArrayList<>(progress.listTables());
-    tables.forEach(stream -> names.add(stream.table));
-    List<String> unloggedTables =
-        database.queryValues(
-            """
-            SELECT oid::regclass::text FROM pg_class WHERE relpersistence = 'u' AND oid = ANY (ARRAY(%s))
-            """
-                .formatted(
-                    formatPartitionQuery(
-                        "SELECT to_regclass(name)::oid FROM unnest(?::text[]) name")),
-            (Object) names.toArray(String[]::new));
-    if (unloggedTables.isEmpty()) return;
-    String message =
-        "Table %s is unlogged, so a server crash would delete its rows. Change it with ALTER TABLE ... SET LOGGED."
-            .formatted(unloggedTables.getFirst());
-    if (progress.readLastCommit().isPresent()) {
-      message +=
-          " If the server has crashed or failed over since the table became unlogged, its published rows are lost:"
-              + " restore them from a backup before you resume, or start a new job with another schema.";
-    }
-    throw new JobHaltedException(message);
   }
 
   /**

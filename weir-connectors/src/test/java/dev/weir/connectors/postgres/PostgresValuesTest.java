@@ -7,6 +7,7 @@ import static dev.weir.connectors.SinkFixtures.encodeRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
@@ -42,12 +43,16 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that each value is stored exactly, or halts the job before it is staged. */
 @Timeout(value = 2, unit = TimeUnit.MINUTES)
+@ParameterizedClass(name = "writers={0}")
+@ValueSource(ints = {1, 4})
 class PostgresValuesTest {
   private record Text(String key, String value) {}
 
@@ -65,6 +70,8 @@ class PostgresValuesTest {
 
   private static PostgresServer server;
   private static int schemaCount;
+
+  @Parameter int writerCount;
 
   private PostgresLocation location;
   private Sink sink;
@@ -84,8 +91,8 @@ class PostgresValuesTest {
   void createSchema() throws SQLException {
     location =
         PostgresLocation.parseLocation(
-            "postgresql://%s@127.0.0.1:%d/postgres?schema=test%d"
-                .formatted(server.getUser(), server.getPort(), schemaCount++));
+            "postgresql://%s@127.0.0.1:%d/postgres?schema=test%d&writers=%d"
+                .formatted(server.getUser(), server.getPort(), schemaCount++, writerCount));
     sink = new PostgresSink(location, server.getPassword());
     executeStatement("CREATE SCHEMA " + location.schema());
   }
@@ -163,6 +170,11 @@ class PostgresValuesTest {
         "CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'");
     executeStatement(
         "CREATE TRIGGER keep BEFORE DELETE ON rows FOR EACH ROW EXECUTE FUNCTION skip()");
+    if (writerCount > 1) {
+      assertThatThrownBy(() -> sink.prepareStreams(List.of(stream), 1))
+          .hasMessageContaining("has the trigger keep");
+      return;
+    }
     publishRows(stream, List.of(createUpsert(2, null), createDelete(3)));
     assertThatThrownBy(() -> publishRows(stream, List.of(createDelete(1))))
         .isInstanceOf(JobHaltedException.class)
@@ -172,6 +184,7 @@ class PostgresValuesTest {
   /** The previous release staged and stored an {@code Instant} exactly like its text. */
   @Test
   void continuesTextTimeColumnAfterTheNamedConversion() throws Exception {
+    assumeThat(writerCount).as("that release had one writer").isEqualTo(1);
     OutputSchema<EventWithTextTime> oldStream = createStream(EventWithTextTime.class, "time");
     publishRows(oldStream, List.of(new EventWithTextTime("2027-01-04T16:00:00Z", "old", true, 1)));
     ChunkIterator stagedChunks =
@@ -397,10 +410,11 @@ class PostgresValuesTest {
   void upsertsIntoPartitionedTable() throws Exception {
     executeStatement(
         """
-        CREATE TABLE rows (key text CONSTRAINT "My key" PRIMARY KEY, value text, weir_checkpoint bigint)
-          PARTITION BY HASH (key);
-        CREATE TABLE rows_0 PARTITION OF rows FOR VALUES WITH (MODULUS 1, REMAINDER 0)
-        """);
+        CREATE TABLE %1$s (key text CONSTRAINT "My key" PRIMARY KEY, value text, weir_checkpoint bigint,
+          weir_deleted boolean, weir_old_value text, weir_old_weir_checkpoint bigint) PARTITION BY HASH (key);
+        CREATE TABLE rows_0 PARTITION OF %1$s FOR VALUES WITH (MODULUS 1, REMAINDER 0)
+        """
+            .formatted(writerCount == 1 ? "rows" : "weir_rows_rows"));
     publishRows(TEXTS, List.of(new Text("a", "first")));
     publishRows(TEXTS, List.of(new Text("a", "second")));
     assertThat(queryValues("SELECT value FROM rows")).containsExactly("second");
@@ -446,9 +460,14 @@ class PostgresValuesTest {
     }
   }
 
+  /** With several writers, a change of the table {@code rows} applies to that behind the view. */
   private void executeStatement(String sql) throws SQLException {
     try (Database database = openDatabase()) {
-      database.executeStatement(sql);
+      database.executeStatement(
+          database.hasTable("weir_rows_rows")
+              ? "DROP VIEW IF EXISTS rows;"
+                  + sql.replaceAll("\\b(TABLE|ON) rows\\b", "$1 weir_rows_rows")
+              : sql);
     }
   }
 
