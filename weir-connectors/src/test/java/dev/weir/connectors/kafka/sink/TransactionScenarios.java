@@ -243,7 +243,12 @@ abstract class TransactionScenarios {
         assertThat(getProxy().takeRequestKeys()).containsExactly(ApiKeys.PRODUCE);
         second.commitTransaction();
         assertThat(getProxy().takeRequestKeys())
-            .startsWith(ApiKeys.LIST_OFFSETS, ApiKeys.FETCH, ApiKeys.PRODUCE, ApiKeys.END_TXN);
+            .startsWith(
+                ApiKeys.LIST_OFFSETS,
+                ApiKeys.LIST_OFFSETS,
+                ApiKeys.FETCH,
+                ApiKeys.PRODUCE,
+                ApiKeys.END_TXN);
       }
     }
     output.assertPublished(1, 2);
