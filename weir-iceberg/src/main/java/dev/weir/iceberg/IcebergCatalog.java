@@ -2,16 +2,14 @@ package dev.weir.iceberg;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.internal.PropertiesFile;
 import dev.weir.connectors.postgres.JdbcSettings;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -100,18 +98,14 @@ public final class IcebergCatalog implements AutoCloseable {
   }
 
   private static Map<String, String> readConfigFile(Path path) {
-    Properties file = new Properties();
-    try (Reader reader = Files.newBufferedReader(path)) {
-      file.load(reader);
+    try {
+      return PropertiesFile.readProperties(path);
     } catch (IOException | IllegalArgumentException failure) {
       throw new ConfigurationException(
           "Cannot read config=%s of the Iceberg output: %s. Every coordinator and worker needs the file."
               .formatted(path, failure),
           failure);
     }
-    Map<String, String> properties = new HashMap<>();
-    file.stringPropertyNames().forEach(name -> properties.put(name, file.getProperty(name)));
-    return properties;
   }
 
   /**

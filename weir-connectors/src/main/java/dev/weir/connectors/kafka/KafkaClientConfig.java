@@ -1,19 +1,15 @@
 package dev.weir.connectors.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.internal.PropertiesFile;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -145,10 +141,10 @@ public final class KafkaClientConfig {
   }
 
   private Map<String, Object> loadProperties() {
-    Properties properties = new Properties();
+    Map<String, String> properties = Map.of();
     if (file != null) {
       try {
-        properties.load(new StringReader(new String(JobArguments.readLocalFile(file), UTF_8)));
+        properties = PropertiesFile.readProperties(file);
       } catch (IOException | IllegalArgumentException exception) {
         throw new ConfigurationException(
             "Cannot read --%s=%s, which every coordinator and worker needs: %s"
@@ -156,8 +152,9 @@ public final class KafkaClientConfig {
       }
     }
     Map<String, Object> valuesByName = new HashMap<>();
-    for (String name : new TreeSet<>(properties.stringPropertyNames())) {
-      String value = properties.getProperty(name);
+    for (Map.Entry<String, String> property : properties.entrySet()) {
+      String name = property.getKey();
+      String value = property.getValue();
       String fixedValue = FIXED_VALUES.get(name);
       if (REFUSED_NAMES.contains(name)) {
         throw createError("%s cannot be set; remove it".formatted(name));

@@ -2,21 +2,18 @@ package dev.weir.tools.io;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.Durations;
+import dev.weir.api.internal.PropertiesFile;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -47,17 +44,10 @@ public record KafkaLocation(String servers, String topic, Map<String, String> cl
       throw new ConfigurationException(
           "Invalid Kafka location: expected kafka://HOST:PORT[,HOST:PORT]/TOPIC");
     }
-    Properties properties = new Properties();
-    if (configFile != null) {
-      try (Reader reader = Files.newBufferedReader(configFile)) {
-        properties.load(reader);
-      }
-    }
     return new KafkaLocation(
         matcher.group(1),
         matcher.group(2),
-        properties.stringPropertyNames().stream()
-            .collect(Collectors.toMap(name -> name, properties::getProperty)));
+        configFile == null ? Map.of() : PropertiesFile.readProperties(configFile));
   }
 
   /** Returns the topic {@code PREFIX.name}. */
