@@ -16,13 +16,20 @@ groups:
           summary: "{{ $labels.job_name }} halted. weir status names the cause."
 
       - alert: WeirOutputLag
-        expr: max by (job_name) (weir_job_lag_seconds) > 3 * max by (job_name) (weir_job_checkpoint_interval_seconds)
+        expr: max by (job_name) (weir_job_lag_seconds) > 3 * max by (job_name) (weir_job_checkpoint_interval_seconds) + min by (job_name) (weir_sink_commit_interval_seconds)
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.job_name }} has input that is unpublished after three checkpoint intervals. weir status names the cause."
 
       # The job's lag is that of its fastest sink.
+      - alert: WeirSinkLag
+        expr: max by (job_name, sink) (weir_sink_lag_seconds) - 2 * max by (job_name, sink) (weir_sink_commit_interval_seconds) > on (job_name) group_left 3 * max by (job_name) (weir_job_checkpoint_interval_seconds)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The sink {{ $labels.sink }} of {{ $labels.job_name }} is down or behind. weir status names the cause."
+
       - alert: WeirSinkBacklog
         expr: max by (job_name, sink) (weir_sink_backlog_ratio) > 0.5
         for: 2m

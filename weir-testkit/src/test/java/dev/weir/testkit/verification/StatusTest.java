@@ -298,7 +298,7 @@ final class StatusTest {
     runJob(
         () -> {
           run.sendRequest(control -> control.stopJob(CopyingCluster.JOB_NAME));
-          assertThat(run.getStatus().message()).contains("savepoint", "submit it again");
+          assertThat(run.getStatus().message()).contains("savepoint", "weir resume");
           run.submitJob(2);
           run.sendRequest(control -> control.cancelJob(CopyingCluster.JOB_NAME));
           run.sleepFor(Duration.ofSeconds(5));

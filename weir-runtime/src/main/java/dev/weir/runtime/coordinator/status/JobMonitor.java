@@ -147,6 +147,15 @@ public final class JobMonitor {
     return findLagOrigin().map(lag::computeLagMillis).orElse(0L);
   }
 
+  /** Returns the lag of a sink that is behind the fastest one, if this leader knows it. */
+  Optional<Long> findSinkLagMillis(String sink) {
+    CheckpointLog log = job.getRecord().checkpoints();
+    CheckpointRef published = log.getPosition(sink).published();
+    return published == null || published.checkpoint() >= log.getPublishedNumber()
+        ? Optional.empty()
+        : lag.findEarlierLagMillis(published.checkpoint());
+  }
+
   List<LagStatus> listLags() {
     return List.copyOf(lags);
   }
@@ -197,6 +206,13 @@ public final class JobMonitor {
     if (manifest == null) return false;
     trackedRef = origin;
     lag.recordPublished(origin, manifest.sources());
+    lag.dropLagsBefore(
+        job.findOutput().stream()
+            .flatMap(output -> output.sinks().stream())
+            .mapToLong(
+                sink -> job.getRecord().checkpoints().getPosition(sink.name()).getPublishedNumber())
+            .min()
+            .orElse(origin.checkpoint()));
     recordSamples();
     JobHistory.appendEntry(
         lags,

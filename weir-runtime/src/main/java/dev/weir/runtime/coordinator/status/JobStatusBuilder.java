@@ -115,7 +115,12 @@ public record JobStatusBuilder(
                                 log.getPosition(sink.name()).getPublishedNumber(),
                                 log.countBacklog(sink.name()),
                                 output.maxBacklog(),
-                                lagMillis + computeDelayMillis(log, sink.name()),
+                                monitor
+                                    .findSinkLagMillis(sink.name())
+                                    .filter(_ -> attempt != null)
+                                    .map(sinkLagMillis -> Math.max(sinkLagMillis, lagMillis))
+                                    .orElseGet(
+                                        () -> lagMillis + computeDelayMillis(log, sink.name())),
                                 sink.commitIntervalMillis(),
                                 publications
                                     .flatMap(current -> current.findOutage(sink.name()))
@@ -141,7 +146,7 @@ public record JobStatusBuilder(
 
   private static String describeEnd(JobRecord.Goal goal) {
     return goal.state() == JobState.STOPPED || goal.state() == JobState.CANCELLED
-        ? goal.message() + " To resume the job, submit it again."
+        ? goal.message() + " To continue, run weir resume, or repeat weir run."
         : goal.message();
   }
 

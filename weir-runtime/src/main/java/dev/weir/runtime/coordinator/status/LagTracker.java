@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -54,6 +55,10 @@ final class LagTracker {
   /** The partitions whose last reported end was not current, so that later records may exist. */
   private final Set<String> unobservedNames = new HashSet<>();
 
+  /** For earlier published checkpoints, the time of the oldest input that each did not cover. */
+  private final NavigableMap<Long, Long> oldestMillisByCheckpoint = new TreeMap<>();
+
+  private @Nullable CheckpointRef latestPublished;
   private List<InputSample> latestSamples = List.of();
   private Map<String, Long> earlierClockOffsets = Map.of();
   private Map<String, WorkerClock> workerClocks = Map.of();
@@ -172,6 +177,11 @@ final class LagTracker {
    * known backlog, so it ended at its offset at the trigger.
    */
   void recordPublished(CheckpointRef published, List<SourceSnapshot> sources) {
+    if (latestPublished != null)
+      oldestMillisByCheckpoint.put(
+          latestPublished.checkpoint(),
+          getTriggerMillis(latestPublished) - computeBacklogMillis(latestPublished));
+    latestPublished = published;
     skewsByFirstCheckpoint.headMap(findSkew(published.checkpoint()).getKey(), false).clear();
     Map<String, Long> previousOffsets = new HashMap<>(publishedOffsets);
     publishedOffsets.clear();
@@ -213,6 +223,21 @@ final class LagTracker {
   long computeLagMillis(CheckpointRef published) {
     return Math.max(
         0, getJobMillis() - getTriggerMillis(published) + computeBacklogMillis(published));
+  }
+
+  /**
+   * Returns the lag of a sink that has only {@code checkpoint}, which precedes the latest published
+   * one. It is unknown if an earlier leader published that.
+   */
+  Optional<Long> findEarlierLagMillis(long checkpoint) {
+    return Optional.ofNullable(oldestMillisByCheckpoint.floorEntry(checkpoint))
+        .map(entry -> getJobMillis() - entry.getValue());
+  }
+
+  /** Drops what only a sink before {@code checkpoint} would need. */
+  void dropLagsBefore(long checkpoint) {
+    Long first = oldestMillisByCheckpoint.floorKey(checkpoint);
+    if (first != null) oldestMillisByCheckpoint.headMap(first, false).clear();
   }
 
   /** Returns the age, at its trigger, of the oldest input that {@code published} did not cover. */

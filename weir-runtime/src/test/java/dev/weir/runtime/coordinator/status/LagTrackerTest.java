@@ -145,6 +145,22 @@ class LagTrackerTest {
     assertThat(publishOffset(tracker, 60_000, 1)).isZero();
   }
 
+  @Example
+  void keepsTheBacklogOfAnEarlierCheckpointForASlowerSink() {
+    LagTracker tracker = new LagTracker(() -> nowMillis, 1);
+    publishOffset(tracker, 0, 0);
+    reportEnd(tracker, 1_000, 100);
+    reportEnd(tracker, 30_000, 100);
+    long lagMillis = publishOffset(tracker, 30_000, 10);
+    assertThat(lagMillis).isGreaterThanOrEqualTo(29_000);
+
+    assertThat(publishOffset(tracker, 35_000, 100)).isZero();
+    tracker.dropLagsBefore(30_000);
+
+    assertThat(tracker.findEarlierLagMillis(30_000)).contains(lagMillis + 5_000);
+    assertThat(tracker.findEarlierLagMillis(0)).isEmpty();
+  }
+
   /** Returns the lag after the publication of a checkpoint with {@code triggerMillis}. */
   private long publishOffset(LagTracker tracker, long triggerMillis, long offset) {
     nowMillis = triggerMillis;

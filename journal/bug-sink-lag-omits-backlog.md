@@ -1,0 +1,13 @@
+# A slower sink's lag omitted its backlog
+
+**Found by** an independent check of recorded requests.
+
+**How it showed.** A sink had published a checkpoint from early in a catch-up. Once the faster sink had caught up, the slower one showed 5 s at a true lag of 32 s (`record/sink-lag-omits-backlog`).
+
+**Cause.** A sink's lag was the fastest sink's plus the difference of their trigger times, so it had the fastest sink's backlog.
+
+**Fix.** The leader keeps, for each published checkpoint that a sink still has as its last, the time of the oldest input that it lacks. A new leader does not know those, and uses the difference until that sink publishes.
+
+**Cost.** 16 bytes of numbers for each checkpoint of a sink's backlog.
+
+**Test.** `LagTrackerTest.keepsTheBacklogOfAnEarlierCheckpointForASlowerSink`.
