@@ -2,11 +2,13 @@ package dev.weir.api;
 
 import dev.weir.api.internal.ParameterFingerprint;
 import dev.weir.api.internal.ParameterLimit;
+import dev.weir.api.sink.Sink;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,9 @@ public final class JobArguments {
   private final SortedMap<String, String> parameters = new TreeMap<>();
   private final SortedMap<String, String> parameterTexts = new TreeMap<>();
   private final SortedMap<String, String> refusalsOfNewValues = new TreeMap<>();
+  private final Set<String> readPrefixes = new TreeSet<>();
+  private final Map<String, Set<String>> flagNamesBySinkLocation = new TreeMap<>();
+  private final List<String> refusals = new ArrayList<>();
   private final Map<String, Long> fileBytesByName = new TreeMap<>();
   private final Map<String, Set<String>> optionTextsByFlag = new TreeMap<>();
   private @Nullable Set<String> savedParameterNames;
@@ -88,8 +94,8 @@ public final class JobArguments {
         name,
         value instanceof Duration duration ? Durations.formatDuration(duration) : value.toString());
     parameterTexts.put(name, flags.getOrDefault(name, defaultText));
-    parameterTexts.put(
-        ParameterFingerprint.KEY_PREFIX + name, ParameterFingerprint.computeFingerprint(value));
+    for (ParameterFingerprint fingerprint : ParameterFingerprint.values())
+      parameterTexts.put(fingerprint.getKey(name), fingerprint.computeFingerprint(value));
     return value;
   }
 
@@ -164,6 +170,19 @@ public final class JobArguments {
   }
 
   /**
+   * Refuses with {@code message} to run a job that was saved without the parameter {@code name} of
+   * {@link #getAddedParameter}, until its flag is given. It follows that call.
+   */
+  public void requireAddedParameter(String name, String message) {
+    if (!parameters.containsKey(name) && !hasFlag(name)) refusals.add(message);
+  }
+
+  /** Returns the messages of {@link #requireAddedParameter} that apply. */
+  public List<String> listRefusals() {
+    return List.copyOf(refusals);
+  }
+
+  /**
    * Saves the options that affect the results of a source at the flag {@code flagName}. {@link
    * Connectors} calls it for each source.
    */
@@ -197,11 +216,33 @@ public final class JobArguments {
 
   /** Returns what follows {@code prefix} in the names of the given flags, sorted. */
   List<String> listSuffixes(String prefix) {
+    readPrefixes.add(prefix);
     return flags.keySet().stream()
         .filter(name -> name.startsWith(prefix))
         .map(name -> name.substring(prefix.length()))
         .sorted()
         .toList();
+  }
+
+  /** Returns the result of {@code factory}, and records which flags it has read. */
+  Sink createSink(Supplier<Sink> factory) {
+    Set<String> earlierNames = Set.copyOf(readNames);
+    readNames.clear();
+    try {
+      Sink sink = factory.get();
+      flagNamesBySinkLocation
+          .computeIfAbsent(sink.describeLocation(), _ -> new TreeSet<>())
+          .addAll(readNames);
+      return sink;
+    } finally {
+      readNames.addAll(earlierNames);
+    }
+  }
+
+  /** Returns whether {@code otherFlags} give {@code sink} the same location text and settings. */
+  public boolean hasSameSinkFlags(Sink sink, Map<String, String> otherFlags) {
+    return flagNamesBySinkLocation.getOrDefault(sink.describeLocation(), Set.of()).stream()
+        .allMatch(name -> Objects.equals(flags.get(name), otherFlags.get(name)));
   }
 
   /** Returns the text of a setting that has no default. */
@@ -240,6 +281,16 @@ public final class JobArguments {
   /** Returns the names of the flags that were read, whether or not they were given. */
   public Set<String> getReadNames() {
     return Collections.unmodifiableSet(readNames);
+  }
+
+  /** Returns whether the flag {@code name} was given. It does not count as read. */
+  public boolean hasFlag(String name) {
+    return flags.containsKey(name);
+  }
+
+  /** Returns whether the job has read the flag {@code name}, or would have if it were given. */
+  public boolean acceptsFlag(String name) {
+    return readNames.contains(name) || readPrefixes.stream().anyMatch(name::startsWith);
   }
 
   /** Returns the values that start with {@code prefix}, by flag. They do not count as read. */

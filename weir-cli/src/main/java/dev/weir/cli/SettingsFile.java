@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
 import dev.weir.cli.console.Failures;
+import dev.weir.cli.job.JobFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -38,6 +41,7 @@ final class SettingsFile {
     if (files.size() > 1) throw new ConfigurationException(FLAG + " is given more than once");
     if (files.isEmpty()) return expanded;
 
+    Set<String> givenNames = listGivenNames(expanded);
     List<String> lines = readLines(files.getFirst());
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index).strip();
@@ -48,12 +52,24 @@ final class SettingsFile {
             "Line %d of %s is invalid: expected NAME = VALUE, where NAME is a flag without its dashes"
                 .formatted(index + 1, files.getFirst()));
       }
-      String flag = "--" + matcher.group(1);
-      if (!hasFlag(arguments, flag)) {
-        expanded.add(flag + "=" + matcher.group(2));
-      }
+      if (!givenNames.contains(JobFlags.resolveName(matcher.group(1), matcher.group(2))))
+        expanded.add("--" + matcher.group(1) + "=" + matcher.group(2));
     }
     return expanded;
+  }
+
+  /** Returns the flags that {@code arguments} set or unset, without their dashes. */
+  private static Set<String> listGivenNames(List<String> arguments) {
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      if (!arguments.get(index).startsWith("--")) continue;
+      String[] nameAndValue = arguments.get(index).substring(2).split("=", 2);
+      String nextArgument = index + 1 < arguments.size() ? arguments.get(index + 1) : "";
+      String value = nameAndValue.length == 2 ? nameAndValue[1] : nextArgument;
+      names.add(JobFlags.resolveName(nameAndValue[0], value));
+      if (nameAndValue[0].equals("unset")) names.add(value);
+    }
+    return names;
   }
 
   /** Returns whether {@code arguments} have the flag {@code name}, with its dashes. */

@@ -108,7 +108,8 @@ class OutputRepairTest {
     List<SourceSnapshot> sources = List.of(new SourceSnapshot("input", List.of(partition)));
     JobShape shape =
         new JobShape(
-            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null);
+            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null, "",
+            List.of());
     return new CheckpointManifest("job", 1, checkpointId, shape, sources, List.of(), List.of(part));
   }
 }

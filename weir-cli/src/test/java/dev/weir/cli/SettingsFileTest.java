@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsFileTest {
   @TempDir Path directory;
@@ -22,6 +24,22 @@ class SettingsFileTest {
             SettingsFile.expandArguments(
                 List.of("worker", "--settings", file.toString(), "--cores=3")))
         .containsExactly("worker", "--cores=3", "--port=1", "--name=a b=c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "output = billing=a, --output b, --output=billing=a",
+    "output = a, --output=billing=b, --output=a",
+    "output.billing = a, --output billing=b,",
+    "output = billing=a, --output.billing b,",
+    "output = billing=a, --unset output.billing,"
+  })
+  void overridesOnlyTheOutputOfTheSameStream(String line, String given, String expectedAddition)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("a"), line);
+    String expected = expectedAddition == null ? given : given + " " + expectedAddition;
+    assertThat(SettingsFile.expandArguments(List.of((given + " --settings=" + file).split(" "))))
+        .containsExactly(expected.split(" "));
   }
 
   @Test

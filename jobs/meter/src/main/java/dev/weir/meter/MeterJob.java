@@ -11,6 +11,7 @@ import dev.weir.api.SourceStream;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.KafkaOptions;
+import dev.weir.api.source.Source;
 import java.util.List;
 
 /**
@@ -26,6 +27,9 @@ import java.util.List;
  * earlier records of its meter, so neither timing nor parallelism can change a row.
  */
 public final class MeterJob implements Job {
+  private static final String MISSING_CONFIRMATION_MESSAGE =
+      "The job was saved without --clock-confirmation, so one stray received_at can suppress its alarms. Run weir stop and weir resume --clock-confirmation 1m; under weir run, add --upgrade --clock-confirmation 1m after a SIGTERM. To keep the old rule, or to continue until that stop, pass --clock-confirmation 0s.";
+
   @Override
   public String getName() {
     return "meter";
@@ -38,14 +42,18 @@ public final class MeterJob implements Job {
 
     // A heartbeat is defined by its fields, whatever the name of its Avro record.
     KafkaOptions kafkaOptions = new KafkaOptions().withRecordSelection("fields");
+    Source<InputRecord> input =
+        Connectors.createSource(
+            arguments,
+            "input",
+            InputRecord.createFormat(parameters.heartbeatFields()),
+            kafkaOptions);
+    if (!input.isBounded())
+      arguments.requireAddedParameter("clock-confirmation", MISSING_CONFIRMATION_MESSAGE);
     SourceStream<InputRecord> readings =
         pipeline.readSource(
             "readings",
-            Connectors.createSource(
-                arguments,
-                "input",
-                InputRecord.createFormat(parameters.heartbeatFields()),
-                kafkaOptions),
+            input,
             EventTime.fromClock(InputRecord::receivedAt, parameters.allowedDelay())
                 .withClockConfirmation(parameters.clockConfirmation())
                 .withClockLimits(parameters.maxClockJump(), parameters.retention())

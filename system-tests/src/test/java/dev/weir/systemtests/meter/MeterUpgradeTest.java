@@ -89,8 +89,15 @@ final class MeterUpgradeTest {
         process.waitForExit().assertFailure("--clock-confirmation=1m differs");
       }
 
+      try (WeirProcess process = job.startJob()) {
+        process.waitForExit().assertFailure("saved without --clock-confirmation");
+      }
+
       List<String> flags = List.of("--upgrade", "--retention=70d", "--max-clock-jump=1d");
-      publishRecords(job, flags, formatReading(1001, now - 36 * DAY, now - 2 * HOUR));
+      publishRecords(
+          job,
+          List.of(flags, "--clock-confirmation=0s"),
+          formatReading(1001, now - 36 * DAY, now - 2 * HOUR));
       // Without confirmation, one record moves the clock and makes the next one late.
       publishRecords(
           job, flags.subList(1, 3), formatHeartbeat(now + HOUR), formatReading(1002, now, now));

@@ -44,7 +44,12 @@ final class StoredFormatTest {
       job.inspectState();
       if (kind.readsKafka()) {
         job.produceRecords(lines.subList(SECOND_HALT_OFFSET + 1, lines.size()));
-        job.runUntilPublished(lines.size(), "--parallelism=3", DECISIONS);
+        // An endless job of the first release must choose its clock rule.
+        List<String> clockFlags =
+            archive.getParent().getFileName().toString().matches("manifest-[12]")
+                ? List.of("--clock-confirmation=0s")
+                : List.of();
+        job.runUntilPublished(lines.size(), "--parallelism=3", DECISIONS, clockFlags);
       } else {
         try (WeirProcess process = job.startJob("--parallelism=3", DECISIONS)) {
           process.waitForExit().assertSuccess();

@@ -2,11 +2,17 @@ package dev.weir.api.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,12 +24,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A checksum of what a parameter's {@code toString} shows, without what differs between JVMs:
- * identity hashes, and the iteration order of sets and maps. Manifests store it, so the algorithm
+ * identity hashes, and the iteration order of sets and maps. Manifests store it, so the algorithms
  * must not change.
  */
-public final class ParameterFingerprint {
-  /** With a parameter's name, the key of its fingerprint among the parameter texts. */
-  public static final String KEY_PREFIX = "fingerprint of --";
+public enum ParameterFingerprint {
+  /** Ignores only the order of the sets and maps that an unknown class has in its fields. */
+  EXACT("exact fingerprint of --"),
+
+  /**
+   * Ignores the order of all words of an unknown class, and so misses exchanged fields. It is the
+   * only one before manifest version 9.
+   */
+  SORTED_WORDS("fingerprint of --");
 
   /** What {@link Object#toString} appends to the class name, also that of a lambda. */
   public static final Pattern IDENTITY_PATTERN =
@@ -31,15 +43,26 @@ public final class ParameterFingerprint {
 
   private static final Pattern WORD_SEPARATOR_PATTERN = Pattern.compile("[^\\p{L}\\p{N}]+");
 
-  private ParameterFingerprint() {}
+  private static final int MAX_FIELD_DEPTH = 8;
 
-  public static String computeFingerprint(@Nullable Object value) {
+  private final String keyPrefix;
+
+  ParameterFingerprint(String keyPrefix) {
+    this.keyPrefix = keyPrefix;
+  }
+
+  /** Returns the key of the fingerprint of {@code parameterName} among the parameter texts. */
+  public String getKey(String parameterName) {
+    return keyPrefix + parameterName;
+  }
+
+  public String computeFingerprint(@Nullable Object value) {
     CRC32C checksum = new CRC32C();
     streamParts(value).forEachOrdered(part -> checksum.update((part + ",").getBytes(UTF_8)));
     return Long.toHexString(checksum.getValue());
   }
 
-  private static Stream<String> streamParts(@Nullable Object value) {
+  private Stream<String> streamParts(@Nullable Object value) {
     return switch (value) {
       case null -> Stream.of("null");
       case Set<?> set -> computeFingerprints(set.stream()).sorted();
@@ -53,37 +76,84 @@ public final class ParameterFingerprint {
       case Comparable<?> scalar
           when scalar.getClass().getName().startsWith("java.") || scalar instanceof Path ->
           Stream.of(formatWithoutIdentity(scalar));
-      default -> streamSortedWords(value);
+      default -> streamUnknown(value);
     };
   }
 
-  private static Stream<String> computeFingerprints(Stream<?> values) {
-    return values.map(ParameterFingerprint::computeFingerprint);
+  private Stream<String> computeFingerprints(Stream<?> values) {
+    return values.map(this::computeFingerprint);
   }
 
   /** A record whose {@code toString} omits a component counts as an unknown class. */
-  private static Stream<String> streamComponents(Record record) {
+  private Stream<String> streamComponents(Record record) {
     String text = formatWithoutIdentity(record);
     Set<String> words = new HashSet<>(streamSortedWords(text).toList());
     List<String> fingerprints = new ArrayList<>();
     for (RecordComponent component : record.getClass().getRecordComponents()) {
       Method accessor = component.getAccessor();
-      if (!accessor.trySetAccessible()) return streamSortedWords(record);
+      if (!accessor.trySetAccessible()) return streamUnknown(record);
       try {
         Object value = accessor.invoke(record);
         // An accessor may return a copy of a set, in another order than text has.
         if (!text.contains(component.getName() + "=")
             || !streamSortedWords(String.valueOf(value)).allMatch(words::contains))
-          return streamSortedWords(record);
+          return streamUnknown(record);
         fingerprints.add(computeFingerprint(value));
       } catch (ReflectiveOperationException _) {
-        return streamSortedWords(record);
+        return streamUnknown(record);
       }
     }
     return fingerprints.stream();
   }
 
   /** The {@code toString} of an unknown class may list the elements of a set. */
+  private Stream<String> streamUnknown(Object value) {
+    if (this == SORTED_WORDS) return streamSortedWords(value);
+    Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    return Stream.of(replaceUnordered(formatWithoutIdentity(value), value, 0, visited));
+  }
+
+  /** Replaces in {@code text} each set and map that {@code value} has with its fingerprint. */
+  private String replaceUnordered(
+      String text, @Nullable Object value, int depth, Set<Object> visited) {
+    boolean hasBracket = text.contains("[") || text.contains("{");
+    if (value == null || !hasBracket || depth > MAX_FIELD_DEPTH || !visited.add(value)) return text;
+    if (value instanceof Set<?> || value instanceof Map<?, ?>) {
+      String part = formatWithoutIdentity(value);
+      if (text.contains(part)) return text.replace(part, computeFingerprint(value));
+    }
+    String result = text;
+    for (Object child : listChildren(value))
+      result = replaceUnordered(result, child, depth + 1, visited);
+    return result;
+  }
+
+  private static Collection<?> listChildren(Object value) {
+    return switch (value) {
+      case Collection<?> collection -> collection;
+      case Map<?, ?> map -> map.values();
+      case Optional<?> optional -> optional.stream().toList();
+      case Object[] array -> Arrays.asList(array);
+      default -> listFieldValues(value);
+    };
+  }
+
+  /** The fields of the JDK's classes are inaccessible. */
+  private static List<@Nullable Object> listFieldValues(Object value) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers()) || !field.trySetAccessible()) continue;
+        try {
+          values.add(field.get(value));
+        } catch (IllegalAccessException exception) {
+          throw new IllegalStateException("Cannot read the accessible field " + field, exception);
+        }
+      }
+    }
+    return values;
+  }
+
   private static Stream<String> streamSortedWords(Object value) {
     return WORD_SEPARATOR_PATTERN
         .splitAsStream(formatWithoutIdentity(value))

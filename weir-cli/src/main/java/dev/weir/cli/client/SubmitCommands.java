@@ -3,6 +3,7 @@ package dev.weir.cli.client;
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.job.JobFlags;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
 import dev.weir.cli.job.JobWatcher;
@@ -18,7 +19,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,10 +134,16 @@ public final class SubmitCommands {
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       String jobName = Objects.requireNonNullElse(name, job);
-      JobDefinition definition = options.captureDefinition(job, jar);
-      JobSettings settings = options.overrideSettings(getDefaults(client.getStatus(), jobName));
-      return new JobSubmission(jobName, definition, settings, false, parseOrigin())
-          .withDroppedNames(options.getDroppedNames());
+      JobDefinition definition = options.captureDefinition(job, jar, /* previous= */ null);
+      ClusterStatus status = client.getStatus();
+      if (JobWatcher.findJob(status, jobName).isPresent()) {
+        JobDefinition previous = client.getSubmission(jobName).definition();
+        if (!options.selectKeptFlags(previous).isEmpty())
+          definition = options.captureDefinition(job, jar, previous);
+      }
+      JobSettings settings = options.overrideSettings(getDefaults(status, jobName));
+      return options.addDeclarations(
+          new JobSubmission(jobName, definition, settings, false, parseOrigin()));
     }
 
     @Override
@@ -219,14 +225,25 @@ public final class SubmitCommands {
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       JobSubmission backup = client.getBackupSubmission(job, checkpoint);
+      checkOutputsNamed(backup.definition());
       JobSubmission changed = changeSubmission(client, jar, backup);
-      return new JobSubmission(
+      return options.addDeclarations(
+          new JobSubmission(
               Objects.requireNonNullElse(name, job),
               changed.definition(),
               changed.settings(),
               /* isUpgrade= */ false,
-              backup.origin())
-          .withDroppedNames(changed.droppedNames());
+              backup.origin()));
+    }
+
+    /** A new job never inherits the location of a sink. */
+    private void checkOutputsNamed(JobDefinition backup) {
+      for (String flag : options.selectKeptFlags(backup).keySet()) {
+        if (JobFlags.isOutputFlag(flag))
+          throw new ConfigurationException(
+              "The backup has --%1$s, and a restored job needs new outputs. Pass that flag, or add --unset %1$s."
+                  .formatted(flag));
+      }
     }
 
     @Override
@@ -239,12 +256,6 @@ public final class SubmitCommands {
 
   /** Builds a submission from that of an existing job, and the flags that change it. */
   abstract static class ChangeCommand extends SubmissionCommand {
-    @Option(
-        names = "--unset",
-        paramLabel = "FLAG",
-        description = "Remove a job flag, named without dashes. May be repeated.")
-    private List<String> removedFlags = new ArrayList<>();
-
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       return changeSubmission(client, jar, client.getSubmission(job));
@@ -254,11 +265,10 @@ public final class SubmitCommands {
         throws IOException {
       JobDefinition definition = previous.definition();
       Map<String, String> newFlags = options.parseJobFlags();
-      Map<String, String> keptFlags = new TreeMap<>(definition.flags());
-      keptFlags
-          .keySet()
-          .removeIf(flag -> newFlags.containsKey(flag) || removedFlags.contains(flag));
-      options.getFiles().keepStreams(definition, keptFlags, newFlags, System.err);
+      List<String> removedFlags = options.getUnsetFlags();
+      options
+          .getFiles()
+          .keepStreams(definition, options.selectKeptFlags(definition), newFlags, System.err);
       boolean isUpgrade =
           jar.isPresent()
               || !newFlags.isEmpty()
@@ -268,7 +278,8 @@ public final class SubmitCommands {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {
           // The conflicting request may have removed the flag.
-          if (flags.remove(flag) == null && conflictCount == 0) {
+          // A new jar may have another default for a flag that the job has never had.
+          if (flags.remove(flag) == null && conflictCount == 0 && jar.isEmpty()) {
             throw new ConfigurationException(
                 "Invalid --unset=%s: the job's flags are %s".formatted(flag, flags.keySet()));
           }
@@ -285,15 +296,17 @@ public final class SubmitCommands {
                 Path.of(definition.workingDirectory()));
       }
       JobSubmission.Stored stored = previous.stored();
-      return new JobSubmission(
-          job,
-          definition,
-          options.overrideSettings(previous.settings()),
-          isUpgrade,
-          null,
-          stored == null ? null : stored.digest(),
-          null,
-          options.getDroppedNames());
+      return options.addDeclarations(
+          new JobSubmission(
+              job,
+              definition,
+              options.overrideSettings(previous.settings()),
+              isUpgrade,
+              null,
+              stored == null ? null : stored.digest(),
+              null,
+              List.of(),
+              false));
     }
 
     /** The job resolves all paths against one directory, which the kept flags fix. */

@@ -14,7 +14,7 @@ import picocli.CommandLine.Model.OptionSpec;
 public final class JobFlags {
   private static final String OUTPUT_FLAG = "output";
   private static final Pattern STREAM_OUTPUT_PATTERN =
-      Pattern.compile("([A-Za-z0-9][\\w-]*)=(.*)", Pattern.DOTALL);
+      Pattern.compile("([A-Za-z0-9][\\w-]*)=.*", Pattern.DOTALL);
 
   private JobFlags() {}
 
@@ -37,12 +37,8 @@ public final class JobFlags {
       } else if (index + 1 < arguments.size() && !arguments.get(index + 1).startsWith("--")) {
         value = arguments.get(++index);
       }
-      String name = nameAndValue[0];
-      Matcher streamOutput = STREAM_OUTPUT_PATTERN.matcher(value);
-      if (name.equals(OUTPUT_FLAG) && streamOutput.matches()) {
-        name += "." + streamOutput.group(1);
-        value = streamOutput.group(2);
-      }
+      String name = resolveName(nameAndValue[0], value);
+      if (!name.equals(nameAndValue[0])) value = value.substring(value.indexOf('=') + 1);
       if (flags.put(name, value) != null) {
         throw new ConfigurationException(
             "--%s is given more than once".formatted(name)
@@ -52,6 +48,19 @@ public final class JobFlags {
       }
     }
     return flags;
+  }
+
+  /** Returns the job flag that {@code --name=value} sets. */
+  public static String resolveName(String name, String value) {
+    Matcher streamOutput = STREAM_OUTPUT_PATTERN.matcher(value);
+    return name.equals(OUTPUT_FLAG) && streamOutput.matches()
+        ? name + "." + streamOutput.group(1)
+        : name;
+  }
+
+  /** Returns whether the job flag {@code name} is the location of a sink. */
+  public static boolean isOutputFlag(String name) {
+    return name.equals(OUTPUT_FLAG) || name.startsWith(OUTPUT_FLAG + ".");
   }
 
   /** Refuses an option of {@code spec} that was given, and is among the job's {@code readNames}. */

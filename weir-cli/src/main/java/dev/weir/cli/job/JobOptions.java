@@ -10,6 +10,8 @@ import dev.weir.cli.node.TemporaryDirectory;
 import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
+import dev.weir.runtime.control.JobSubmission;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +26,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.ISetter;
 import picocli.CommandLine.Model.UnmatchedArgsBinding;
@@ -86,8 +90,10 @@ public final class JobOptions {
       names = "--drop-saved",
       paramLabel = "NAME",
       description =
-          "Discard a saved source, function or FUNCTION/STATE that the job no longer has. May be repeated.")
+          "Discard a saved source, function, FUNCTION/STATE or sink:NAME that the job no longer has, or the earlier rows of the upsert stream:NAME. May be repeated.")
   private List<String> droppedNames = new ArrayList<>();
+
+  @Mixin private final ChangeOptions changes = new ChangeOptions();
 
   private final List<String> jobArguments = new ArrayList<>();
   private final SubmittedFiles files = new SubmittedFiles();
@@ -121,8 +127,24 @@ public final class JobOptions {
     return Optional.ofNullable(jarFile).map(JobJar::readJar);
   }
 
-  public List<String> getDroppedNames() {
-    return droppedNames;
+  public List<String> getUnsetFlags() {
+    return changes.getUnsetFlags();
+  }
+
+  /** Returns {@code submission} with what this command gives up or declares. */
+  public JobSubmission addDeclarations(JobSubmission submission) {
+    return submission
+        .withDroppedNames(
+            Stream.concat(droppedNames.stream(), changes.listDroppedFlags().stream()).toList())
+        .withFunctionsUnchanged(changes.areFunctionsUnchanged());
+  }
+
+  /** Returns the flags of {@code previous} that this command neither gives nor unsets. */
+  public Map<String, String> selectKeptFlags(JobDefinition previous) {
+    Map<String, String> keptFlags = new TreeMap<>(previous.flags());
+    keptFlags.keySet().removeAll(parseJobFlags().keySet());
+    getUnsetFlags().forEach(keptFlags::remove);
+    return keptFlags;
   }
 
   public SubmittedFiles getFiles() {
@@ -175,14 +197,26 @@ public final class JobOptions {
     return spellings;
   }
 
-  /** Builds a new job's graph in this process, which checks its flags. */
-  public JobDefinition captureDefinition(String jobType, Optional<JobJar> jar) throws IOException {
+  /**
+   * Builds a job's graph in this process, which checks its flags. It keeps the omitted flags of
+   * {@code previous}, the definition of the job if that exists.
+   */
+  public JobDefinition captureDefinition(
+      String jobType, Optional<JobJar> jar, @Nullable JobDefinition previous) throws IOException {
+    Path directory = Path.of("").toAbsolutePath();
+    Map<String, String> flags = parseJobFlags();
+    if (previous != null && previous.jobType().equals(jobType)) {
+      Map<String, String> keptFlags = selectKeptFlags(previous);
+      checkKeptPaths(keptFlags, Path.of(previous.workingDirectory()), directory);
+      files.keepStreams(previous, keptFlags, flags, System.err);
+      flags.putAll(keptFlags);
+    }
     return captureDefinition(
         jobType,
         jar.map(JobJar::getObjectName).orElse(null),
         _ -> jar.orElseThrow().getContent(),
-        parseJobFlags(),
-        Path.of("").toAbsolutePath());
+        flags,
+        directory);
   }
 
   /** Builds a job's graph in this process, from the jar that {@code fetcher} returns. */
@@ -202,6 +236,21 @@ public final class JobOptions {
                   JobDefinition.captureDefinition(
                       recordReadNames(job), jarObject, flags, workingDirectory, files::loadFile));
     }
+  }
+
+  /** The job resolves all paths against one directory, which is that of this command. */
+  private static void checkKeptPaths(
+      Map<String, String> keptFlags, Path previousDirectory, Path directory) {
+    if (previousDirectory.equals(directory)) return;
+    keptFlags.forEach(
+        (name, value) -> {
+          if (value.isEmpty()
+              || new File(value).isAbsolute()
+              || !new File(previousDirectory.toFile(), value).exists()) return;
+          throw new ConfigurationException(
+              "The job has --%1$s=%2$s, a path relative to %3$s. Pass that flag, or add --unset %1$s."
+                  .formatted(name, value, previousDirectory));
+        });
   }
 
   private Job recordReadNames(Job job) {

@@ -79,7 +79,7 @@ public final class RunCommand implements Callable<Integer> {
             ? null
             : SavepointOrigin.forImport(importName, /* isInputReplaced= */ false);
     Optional<JobJar> jar = options.readJar();
-    JobDefinition definition = options.captureDefinition(jobType, jar);
+    JobDefinition definition = options.captureDefinition(jobType, jar, /* previous= */ null);
     JobSettings defaults = JobOptions.createDefaultSettings(resources.getCoreCount());
     if (options.overrideSettings(defaults).minWorkerCount() > 1) {
       throw new CommandException(
@@ -94,6 +94,12 @@ public final class RunCommand implements Callable<Integer> {
             FaultTrigger.createObserver(faultTrigger),
             terminationSavepoint::retainSavepoint)) {
       List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
+      if (!jobs.isEmpty()) {
+        JobSubmission previous = engine.getControl().getSubmission(jobType).join();
+        if (!options.selectKeptFlags(previous.definition()).isEmpty())
+          definition = options.captureDefinition(jobType, jar, previous.definition());
+        if (origin != null && hasStartedFrom(previous, origin)) origin = null;
+      }
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       // The worker also verifies the savepoint of a halted job.
@@ -101,7 +107,6 @@ public final class RunCommand implements Callable<Integer> {
       for (JobStatus job : jobs) {
         if (isUpgrade && job.state() == JobState.HALTED)
           TerminationHook.stopHaltedJob(engine.getControl(), job, terminationSavepoint);
-        if (origin != null && hasStartedFrom(engine.getControl(), origin)) origin = null;
         // A decision on a record stands, also when the record is replayed in a later run.
         defaults =
             new JobSettings(
@@ -117,8 +122,8 @@ public final class RunCommand implements Callable<Integer> {
       try {
         runJob(
             engine.getControl(),
-            new JobSubmission(jobType, definition, settings, isUpgrade, origin)
-                .withDroppedNames(options.getDroppedNames()),
+            options.addDeclarations(
+                new JobSubmission(jobType, definition, settings, isUpgrade, origin)),
             terminationSavepoint);
       } finally {
         engine.collectDefinitions();
@@ -128,8 +133,8 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   /** Such a job resumes from its own checkpoint, also after its import was deleted. */
-  private boolean hasStartedFrom(ClusterControl control, SavepointOrigin requested) {
-    JobSubmission.Stored stored = control.getSubmission(jobType).join().stored();
+  private static boolean hasStartedFrom(JobSubmission previous, SavepointOrigin requested) {
+    JobSubmission.Stored stored = previous.stored();
     SavepointOrigin origin = stored == null ? null : stored.origin();
     return origin != null && origin.jobName().equals(requested.jobName());
   }

@@ -9,6 +9,7 @@ import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Formats;
 import dev.weir.cli.console.Ranges;
+import dev.weir.cli.job.ChangeOptions;
 import dev.weir.cli.job.JarJobLoader;
 import dev.weir.cli.job.JobFlags;
 import dev.weir.cli.job.JobJar;
@@ -22,6 +23,8 @@ import dev.weir.runtime.imports.ImportResources;
 import dev.weir.runtime.imports.InvalidRowException;
 import dev.weir.runtime.imports.StateImport;
 import dev.weir.runtime.platform.ThreadScheduler;
+import dev.weir.runtime.restore.DroppedNames;
+import dev.weir.runtime.restore.JobVersion;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.runtime.worker.ImportManifests;
@@ -42,6 +45,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -131,6 +135,8 @@ final class ImportCommand implements Callable<Integer> {
       description = "Each thread sorts the rows of one key range here. Default: ${DEFAULT-VALUE}.")
   private Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Mixin private final ChangeOptions changes = new ChangeOptions();
+
   @Spec private @Nullable CommandSpec command;
 
   @Unmatched private List<String> jobArguments = new ArrayList<>();
@@ -165,7 +171,10 @@ final class ImportCommand implements Callable<Integer> {
         throw new ConfigurationException(
             "The job %s has no import; it must override Job.listImportInputs".formatted(jobType));
       template =
-          ImportManifests.createTemplate(jobType, arguments, execution, selectWatermark(inputs));
+          ImportManifests.createTemplate(
+              new JobVersion(
+                  jobType, Objects.requireNonNullElse(jarObject, ""), execution, arguments),
+              selectWatermark(inputs));
     } else {
       if (watermark != null)
         throw new ConfigurationException(
@@ -174,7 +183,13 @@ final class ImportCommand implements Callable<Integer> {
       CheckpointManifest exported = export.readCompleteManifest();
       arguments = arguments.withSavedParameters(exported.shape().parameters().keySet());
       ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
-      template = ImportManifests.continueExport(jobType, arguments, execution, exported);
+      template =
+          ImportManifests.continueExport(
+              new JobVersion(
+                  jobType, Objects.requireNonNullElse(jarObject, ""), execution, arguments),
+              exported,
+              new DroppedNames(changes.listDroppedFlags()),
+              changes.areFunctionsUnchanged());
       inputs.addAll(
           new ExportInputs(export, exported, template).listInputs(execution, shard, shardCount));
     }

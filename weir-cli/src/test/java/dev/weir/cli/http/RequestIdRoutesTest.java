@@ -83,7 +83,8 @@ final class RequestIdRoutesTest {
             null,
             null,
             new JobSubmission.Stored("digest", origin),
-            List.of());
+            List.of(),
+            false);
 
     runClient(
         client -> assertThatThrownBy(() -> sendRequest(client, operation)).hasMessage("Refused"));

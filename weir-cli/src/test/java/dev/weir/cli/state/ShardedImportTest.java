@@ -14,6 +14,7 @@ import dev.weir.cli.testing.ProcessTest;
 import dev.weir.runtime.imports.ImportPlan;
 import dev.weir.runtime.imports.ImportResources;
 import dev.weir.runtime.imports.StateImport;
+import dev.weir.runtime.restore.JobVersion;
 import dev.weir.runtime.storage.ObjectStores;
 import dev.weir.runtime.task.ExecutionPlan;
 import dev.weir.runtime.worker.ImportManifests;
@@ -306,7 +307,7 @@ class ShardedImportTest extends ProcessTest {
     ImportPlan plan =
         new ImportPlan(
             ImportManifests.createTemplate(
-                job.getName(), arguments, execution, /* watermark= */ 50),
+                new JobVersion(job.getName(), "", execution, arguments), /* watermark= */ 50),
             /* jarObject= */ null,
             List.of(
                 ImportPlan.Input.bindInput(

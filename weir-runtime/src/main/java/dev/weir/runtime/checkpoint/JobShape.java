@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * @param shardCounts by output stream
  * @param clockJumpDecisions those with which the input was read; null before manifest version 5
  * @param output null before manifest version 7, and in an import
+ * @param jarObject the jar whose functions have computed the state, or empty for a built-in job;
+ *     null if that is unknown, as before manifest version 9
+ * @param discardedNames the sources and functions of the savepoint or import from which the job has
+ *     started that it has dropped before its first checkpoint; from manifest version 9
  */
 public record JobShape(
     String jobType,
@@ -39,7 +43,13 @@ public record JobShape(
     @Nullable Map<String, StreamKey> streamKeys,
     Map<String, Integer> shardCounts,
     @Nullable Map<String, Boolean> clockJumpDecisions,
-    @Nullable OutputShape output) {
+    @Nullable OutputShape output,
+    @Nullable String jarObject,
+    List<String> discardedNames) {
+  public JobShape {
+    discardedNames = Objects.requireNonNullElse(discardedNames, List.of());
+  }
+
   public OutputShape getOutput() {
     return output == null ? OutputShape.createSingle(streamColumns.keySet()) : output;
   }
@@ -91,9 +101,7 @@ public record JobShape(
     Map<String, StateShape> states = new TreeMap<>(function.states());
     states.put(stateName, state);
     Map<String, OperatorShape> newOperators = new TreeMap<>(operators);
-    newOperators.put(
-        functionName,
-        new OperatorShape(function.keySchema(), states, function.earlierValueSchemas()));
+    newOperators.put(functionName, function.withStates(states));
     return copyShape(newOperators, shardCounts, output);
   }
 
@@ -112,7 +120,9 @@ public record JobShape(
         streamKeys,
         newShardCounts,
         clockJumpDecisions,
-        newOutput);
+        newOutput,
+        jarObject,
+        discardedNames);
   }
 
   /**
@@ -133,11 +143,26 @@ public record JobShape(
    *
    * @param earlierValueSchemas by state name, the other schemas in which values may be stored; null
    *     before manifest version 5
+   * @param settings those of a built-in operator that no schema has, by name; null before manifest
+   *     version 9
    */
   public record OperatorShape(
       String keySchema,
       Map<String, StateShape> states,
-      @Nullable Map<String, List<String>> earlierValueSchemas) {
+      @Nullable Map<String, List<String>> earlierValueSchemas,
+      @Nullable Map<String, String> settings) {
+    /** Creates a shape whose settings are unknown. */
+    public OperatorShape(
+        String keySchema,
+        Map<String, StateShape> states,
+        @Nullable Map<String, List<String>> earlierValueSchemas) {
+      this(keySchema, states, earlierValueSchemas, null);
+    }
+
+    public OperatorShape withStates(Map<String, StateShape> newStates) {
+      return new OperatorShape(keySchema, newStates, earlierValueSchemas, settings);
+    }
+
     /** Returns each known schema in which a value of {@code stateName} may be stored. */
     public List<String> listValueSchemas(String stateName) {
       StateShape state = states.get(stateName);
@@ -188,6 +213,7 @@ public record JobShape(
    * @param expiry null unless the state is a time map, and before manifest version 3
    */
   public record StateShape(String kind, String valueSchema, @Nullable Expiry expiry) {
+    public static final String VALUE_KIND = "value";
     public static final String TIME_MAP_KIND = "time map";
     public static final String MAP_KIND_PREFIX = "map from ";
 

@@ -42,12 +42,22 @@ public record JobSpec(
    *
    * @param startPoint null unless a new job starts with existing state
    * @param droppedNames as in {@link dev.weir.runtime.control.JobSubmission}
+   * @param areFunctionsUnchanged likewise; false before version 6 of the job record
    */
   public record Target(
       JobRecord.Configuration configuration,
       boolean allowsNewParameters,
       @Nullable StartPoint startPoint,
-      List<String> droppedNames) {}
+      List<String> droppedNames,
+      boolean areFunctionsUnchanged) {
+    public Target(
+        JobRecord.Configuration configuration,
+        boolean allowsNewParameters,
+        @Nullable StartPoint startPoint,
+        List<String> droppedNames) {
+      this(configuration, allowsNewParameters, startPoint, droppedNames, false);
+    }
+  }
 
   /**
    * The end of a command.

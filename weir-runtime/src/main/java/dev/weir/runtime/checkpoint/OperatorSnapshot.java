@@ -42,6 +42,11 @@ public record OperatorSnapshot(
         name, watermark, newHandles, latestInputTime, pendingKeys, heldRecords);
   }
 
+  public OperatorSnapshot withWatermark(long newWatermark) {
+    return new OperatorSnapshot(
+        name, newWatermark, handles, latestInputTime, pendingKeys, heldRecords);
+  }
+
   public List<HashRange> getPendingKeys() {
     return pendingKeys == null ? List.of() : pendingKeys;
   }

@@ -34,13 +34,15 @@ public record OutputShape(
    * {@code location} has no secrets, and the lists are sorted.
    *
    * @param formerUpserts the upsert streams that have left this sink, whose rows there are outdated
+   * @param instantColumns as {@code STREAM.COLUMN}; null before manifest version 9
    */
   public record SinkShape(
       String name,
       String location,
       List<String> streams,
       long commitIntervalMillis,
-      List<String> formerUpserts) {
+      List<String> formerUpserts,
+      @Nullable List<String> instantColumns) {
     public SinkShape {
       formerUpserts = Objects.requireNonNullElse(formerUpserts, List.of());
     }
@@ -51,7 +53,7 @@ public record OutputShape(
     return new OutputShape(
         List.of(
             new SinkShape(
-                Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0, List.of())),
+                Sinks.DEFAULT_NAME, "", streams.stream().sorted().toList(), 0, List.of(), null)),
         Sinks.DEFAULT_MAX_BACKLOG,
         Sinks.DEFAULT_MAX_COMBINED_ROWS,
         1,

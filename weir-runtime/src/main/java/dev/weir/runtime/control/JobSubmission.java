@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param baseDigest the {@link Stored#digest} of the submission from which this one is derived, or
  *     null if this one replaces any submission
  * @param stored set only in the leader's response; ignored in a request
- * @param droppedNames the saved sources, functions and states, as {@code FUNCTION/STATE}, that the
- *     definition may lack
+ * @param droppedNames what this command gives up; see {@link dev.weir.runtime.restore.DroppedNames}
+ * @param areFunctionsUnchanged declares that a new jar or parameter changes no function whose
+ *     results are saved, such as the filter of a change stream
  */
 public record JobSubmission(
     String name,
@@ -27,7 +28,8 @@ public record JobSubmission(
     @Nullable SavepointOrigin origin,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String baseDigest,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stored stored,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedNames) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> droppedNames,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean areFunctionsUnchanged) {
   /** The refusal of a submission whose {@code baseDigest} is outdated. */
   public static final String CONFLICT_MESSAGE =
       "Another request has changed the job since its submission was read; repeat the change";
@@ -49,12 +51,33 @@ public record JobSubmission(
       JobSettings settings,
       boolean isUpgrade,
       @Nullable SavepointOrigin origin) {
-    this(name, definition, settings, isUpgrade, origin, null, null, List.of());
+    this(name, definition, settings, isUpgrade, origin, null, null, List.of(), false);
   }
 
   public JobSubmission withDroppedNames(List<String> names) {
     return new JobSubmission(
-        name, definition, settings, isUpgrade, origin, baseDigest, stored, names);
+        name,
+        definition,
+        settings,
+        isUpgrade,
+        origin,
+        baseDigest,
+        stored,
+        names,
+        areFunctionsUnchanged);
+  }
+
+  public JobSubmission withFunctionsUnchanged(boolean isDeclared) {
+    return new JobSubmission(
+        name,
+        definition,
+        settings,
+        isUpgrade,
+        origin,
+        baseDigest,
+        stored,
+        droppedNames,
+        isDeclared);
   }
 
   public JobSubmission {

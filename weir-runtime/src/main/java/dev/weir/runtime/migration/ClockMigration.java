@@ -42,7 +42,8 @@ public final class ClockMigration {
 
   /** Returns whether tasks must not continue {@code source} before a preparation. */
   public static boolean isDue(JobShape shape, SourceNode<?> node, SourceSnapshot source) {
-    return source.partitions().stream().anyMatch(partition -> partition.firstOffset() != null)
+    return ShapeMigration.isDue(shape)
+        || source.partitions().stream().anyMatch(partition -> partition.firstOffset() != null)
         || (needsSearch(shape, node)
             && source.partitions().stream().anyMatch(FirstRecordSearch::isCandidate));
   }

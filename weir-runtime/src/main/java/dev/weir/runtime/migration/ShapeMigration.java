@@ -1,10 +1,13 @@
 package dev.weir.runtime.migration;
 
+import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.Node;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.restore.JobVersion;
+import dev.weir.runtime.restore.StateDeclarations;
 import dev.weir.runtime.restore.StreamUpgrade;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotRoot;
@@ -14,6 +17,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes the shape in an older manifest. State roots have the expiries of time maps before
  * version 3, and the earlier value schemas before version 5. Only the job's previous code has its
- * stream keys and parameter texts before version 5. Blocks.
+ * stream keys and parameter texts before version 5, and its jar and the settings of its operators
+ * before version 9. Until then, a job that ran through a change of release also kept a shape
+ * without the states that the new release declared. Blocks.
  */
 public final class ShapeMigration {
   private final JobVersion version;
@@ -33,12 +39,17 @@ public final class ShapeMigration {
     this.previousLoader = previousLoader;
   }
 
+  /** Returns whether an earlier release has prepared the job, whose checkpoints copy its shape. */
+  static boolean isDue(JobShape shape) {
+    return shape.jarObject() == null;
+  }
+
   /**
    * Returns {@code manifest} with a complete shape.
    *
    * @param objects null while the job runs, because it then deletes its state roots
-   * @param laterShape that of a later restore point, whose parameter texts stand in. They differ
-   *     only if the checkpoint has allowed new parameters.
+   * @param laterShape that of a later restore point, whose parameter texts, jar and settings stand
+   *     in. They differ only if that version was admitted to the checkpoint.
    */
   public CheckpointManifest migrateManifest(
       CheckpointManifest manifest, @Nullable ObjectStore objects, @Nullable JobShape laterShape)
@@ -53,6 +64,27 @@ public final class ShapeMigration {
       if (keys == null)
         keys = StreamUpgrade.describeKeys(previous.orElse(version).plan().getGraph());
     }
+    String jarObject = shape.jarObject();
+    Map<String, JobShape.OperatorShape> operators = new TreeMap<>(shape.operators());
+    if (objects != null) completeShapes(manifest, objects, operators);
+    if (jarObject == null && laterShape != null) {
+      jarObject = laterShape.jarObject();
+      laterShape
+          .operators()
+          .forEach((name, later) -> addSettings(operators, name, later.settings()));
+    } else if (jarObject == null) {
+      JobVersion previous = previousLoader.call().orElse(null);
+      if (previous != null) {
+        jarObject = previous.jarObject();
+        for (Node node : previous.plan().getGraph().nodes()) {
+          if (node instanceof KeyedNode<?, ?, ?> function)
+            addSettings(
+                operators,
+                node.name(),
+                StateDeclarations.collectDeclarations(function, null).getSettings());
+        }
+      }
+    }
     return new CheckpointManifest(
         manifest.jobId(),
         manifest.checkpoint(),
@@ -62,28 +94,41 @@ public final class ShapeMigration {
             shape.parameters(),
             texts,
             shape.graph(),
-            objects == null ? shape.operators() : completeShapes(manifest, objects),
+            operators,
             shape.sinkType(),
             shape.streamColumns(),
             keys,
             shape.shardCounts(),
             shape.clockJumpDecisions(),
-            shape.output()),
+            shape.output(),
+            jarObject,
+            shape.discardedNames()),
         manifest.sources(),
         manifest.operators(),
         manifest.output(),
         manifest.replacedSources());
   }
 
-  private static Map<String, JobShape.OperatorShape> completeShapes(
-      CheckpointManifest manifest, ObjectStore objects) throws IOException {
-    Map<String, JobShape.OperatorShape> shapes = new TreeMap<>(manifest.shape().operators());
+  private static void addSettings(
+      Map<String, JobShape.OperatorShape> shapes,
+      String name,
+      @Nullable Map<String, String> settings) {
+    JobShape.OperatorShape shape = shapes.get(name);
+    if (shape != null && shape.settings() == null)
+      shapes.put(
+          name,
+          new JobShape.OperatorShape(
+              shape.keySchema(), shape.states(), shape.earlierValueSchemas(), settings));
+  }
+
+  private static void completeShapes(
+      CheckpointManifest manifest, ObjectStore objects, Map<String, JobShape.OperatorShape> shapes)
+      throws IOException {
     for (OperatorSnapshot operator : manifest.operators()) {
       JobShape.OperatorShape shape = shapes.get(operator.name());
-      if (shape != null && shape.earlierValueSchemas() == null && !shape.states().isEmpty())
+      if (shape != null && shape.settings() == null && !shape.states().isEmpty())
         shapes.put(operator.name(), completeShape(shape, readStates(operator, objects)));
     }
-    return shapes;
   }
 
   private static Map<String, StateDescriptor> readStates(
@@ -107,12 +152,13 @@ public final class ShapeMigration {
   private static JobShape.OperatorShape completeShape(
       JobShape.OperatorShape shape, Map<String, StateDescriptor> storedStates) {
     Map<String, JobShape.StateShape> states = new TreeMap<>(shape.states());
-    Map<String, List<String>> earlierSchemas = new TreeMap<>();
+    Map<String, List<String>> earlierSchemas =
+        new TreeMap<>(Objects.requireNonNullElse(shape.earlierValueSchemas(), Map.of()));
     storedStates.forEach(
         (name, stored) -> {
-          JobShape.StateShape state = states.get(name);
-          if (state == null) return;
-          earlierSchemas.put(name, stored.valueSchemas());
+          if (shape.earlierValueSchemas() == null || !states.containsKey(name))
+            earlierSchemas.put(name, stored.valueSchemas());
+          JobShape.StateShape state = states.computeIfAbsent(name, _ -> describeState(stored));
           if (!state.isTimeMap() || state.expiry() != null) return;
           states.put(
               name,
@@ -122,5 +168,15 @@ public final class ShapeMigration {
                   new JobShape.Expiry(stored.retentionMillis(), stored.expiredTime())));
         });
     return new JobShape.OperatorShape(shape.keySchema(), states, earlierSchemas);
+  }
+
+  private static JobShape.StateShape describeState(StateDescriptor stored) {
+    String kind =
+        switch (stored.kind()) {
+          case VALUE -> JobShape.StateShape.VALUE_KIND;
+          case MAP -> JobShape.StateShape.MAP_KIND_PREFIX + stored.keySchema();
+          case TIME_MAP -> JobShape.StateShape.TIME_MAP_KIND;
+        };
+    return new JobShape.StateShape(kind, stored.valueSchemas().getLast(), null);
   }
 }

@@ -8,6 +8,7 @@ import dev.weir.api.read.StateRead;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.concurrent.JobScheduler;
+import dev.weir.runtime.restore.StateDeclarations;
 import dev.weir.state.StoredSchemas;
 import dev.weir.state.read.EntryLookups;
 import dev.weir.state.read.KeyReader;
@@ -24,7 +25,8 @@ final class DeclaredRead<K> {
 
   private record AnswerBody(String jobId, long checkpoint, @Nullable Object value) {}
 
-  private final String functionName;
+  private final KeyedNode<K, ?, ?> function;
+  private final JobShape.OperatorShape shape;
   private final Function<StateRegistry, StateRead<K>> factory;
   private final StoredSchemas schemas;
   private final ClassLoader classLoader;
@@ -39,7 +41,8 @@ final class DeclaredRead<K> {
       ClassLoader classLoader,
       ObjectMapper keyMapper,
       ObjectMapper answerMapper) {
-    functionName = function.name();
+    this.function = function;
+    this.shape = shape;
     factory = Objects.requireNonNull(function.reads().get(name));
     schemas = shape.collectSchemas();
     keyParser = new KeyParser<>(shape.adaptKeyCodec(function).partitioning().keyCodec(), keyMapper);
@@ -48,7 +51,7 @@ final class DeclaredRead<K> {
   }
 
   String getFunctionName() {
-    return functionName;
+    return function.name();
   }
 
   /** Throws {@link IllegalArgumentException} if {@code text} is no key of the function. */
@@ -68,14 +71,21 @@ final class DeclaredRead<K> {
     }
   }
 
+  /** A key keeps its old state until its next record, so each read runs the migrations. */
+  private Instance<K> createInstance() {
+    KeyReader states = new KeyReader(schemas);
+    if (!StateDeclarations.collectDeclarations(function, shape).hasMigrations())
+      return new Instance<>(states, factory.apply(states));
+    StateRegistry registry = new MigratingRegistry(states);
+    var _ = function.factory().apply(registry);
+    return new Instance<>(states, factory.apply(registry));
+  }
+
   private byte[] callInstance(
       ReadRequest<K> request, byte[] encodedKey, EntryLookups lookups, ServedCheckpoint served)
       throws JsonProcessingException {
     Instance<K> instance = idleInstances.pollFirst();
-    if (instance == null) {
-      KeyReader states = new KeyReader(schemas);
-      instance = new Instance<>(states, factory.apply(states));
-    }
+    if (instance == null) instance = createInstance();
     try {
       instance.states().beginRead(encodedKey, lookups);
       Object value = instance.read().answerRequest(request);

@@ -27,7 +27,11 @@ public final class ChangeStreamUpgrade {
 
   /** Returns whether {@code function} is an operator of a change stream. */
   public static boolean isChangeFunction(KeyedNode<?, ?, ?> function) {
-    return !listSchemas(StateDeclarations.collectDeclarations(function, null)).isEmpty();
+    return isChangeFunction(StateDeclarations.collectDeclarations(function, null));
+  }
+
+  static boolean isChangeFunction(StateDeclarations function) {
+    return !listSchemas(function).isEmpty();
   }
 
   static void checkVersion(

@@ -10,7 +10,9 @@ import dev.weir.runtime.checkpoint.JobShape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -40,41 +42,95 @@ public final class DefinitionCheck {
             + " Parameters change only through a savepoint: weir stop, then weir resume. Under weir run, add --upgrade after SIGTERM or a halt.");
   }
 
+  /**
+   * Refuses {@code job} if it changes a parameter that the command does not name. The parameter may
+   * have its value of {@code current} or of {@code saved}.
+   */
+  public static void checkOmittedParameters(
+      JobShape current, @Nullable JobShape saved, JobVersion job, DroppedNames dropped) {
+    for (String name : current.parameters().keySet()) {
+      if (!isOmitted(name, job, dropped)) continue;
+      // A flag without a value, such as --bounded, is a parameter only of some inputs.
+      if (!job.parameters().containsKey(name) && "false".equals(current.parameters().get(name)))
+        continue;
+      Optional<String> change = describeChange(name, current, job);
+      if (change.isEmpty() || (saved != null && describeChange(name, saved, job).isEmpty()))
+        continue;
+      throw new ConfigurationException(
+          "%1$s The command omits --%2$s. Pass that flag, or add --unset %2$s to accept the change."
+              .formatted(change.get(), name));
+    }
+  }
+
+  /**
+   * Refuses {@code job} if it lacks one of {@code previousFlags} that the command does not name.
+   */
+  public static void checkOmittedFlags(
+      Set<String> previousFlags, JobVersion job, DroppedNames dropped) {
+    for (String name : new TreeSet<>(previousFlags)) {
+      if (isOmitted(name, job, dropped))
+        throw new ConfigurationException(
+            "The job has the flag --%1$s, which the submission omits. Pass that flag, or remove it with --unset %1$s, which is \"%2$s%1$s\" in dropped_names."
+                .formatted(name, DroppedNames.FLAG_PREFIX));
+    }
+  }
+
+  private static boolean isOmitted(String name, JobVersion job, DroppedNames dropped) {
+    return job.arguments().acceptsFlag(name)
+        && !job.arguments().hasFlag(name)
+        && !dropped.hasFlag(name);
+  }
+
+  /** Describes why the functions of {@code job} may differ from those of {@code shape}. */
+  public static Optional<String> findChangedCode(JobShape shape, JobVersion job) {
+    if (shape.jarObject() == null) return Optional.of("The saved state does not record its jar.");
+    return shape.jarObject().equals(job.jarObject())
+        ? findChangedParameter(shape, job)
+        : Optional.of("The jar differs from the saved one.");
+  }
+
   /** Describes the first parameter of {@code job} that differs from {@code shape}. */
   private static Optional<String> findChangedParameter(JobShape shape, JobVersion job) {
     Map<String, String> savedTexts = shape.parameterTexts();
     SortedSet<String> names = new TreeSet<>(shape.parameters().keySet());
     names.addAll(job.parameters().keySet());
-    for (String name : names) {
-      String savedValue = shape.parameters().getOrDefault(name, ABSENT);
-      String value = job.parameters().getOrDefault(name, ABSENT);
-      String text = job.parameterTexts().getOrDefault(name, ABSENT);
-      String savedText = savedTexts == null ? savedValue : savedTexts.getOrDefault(name, ABSENT);
-      boolean isSameText = savedTexts != null && text.equals(savedText);
-      boolean hasIdentity =
-          IDENTITY_PATTERN.matcher(value).results().anyMatch(hash -> !text.contains(hash.group()));
-      boolean isUnchanged =
-          isSameText
-              ? savedValue.equals(value)
-                  || (Arrays.equals(normalizeValue(savedValue), normalizeValue(value))
-                      && hasSameFingerprint(name, savedTexts, job))
-              : !hasIdentity && savedValue.equals(value);
-      if (isUnchanged) continue;
-      return Optional.of(
-          "The parameter --%s=%s differs from the saved value %s."
-              .formatted(name, hasIdentity ? text : value, hasIdentity ? savedText : savedValue));
-    }
-    return savedTexts == null
-        ? Optional.empty()
+    Optional<String> change =
+        names.stream().flatMap(name -> describeChange(name, shape, job).stream()).findFirst();
+    return change.isPresent() || savedTexts == null
+        ? change
         : findChangedInputOptions(savedTexts, job.parameterTexts());
   }
 
-  /** Returns true also if an earlier revision has saved no fingerprint of {@code name}. */
+  private static Optional<String> describeChange(String name, JobShape shape, JobVersion job) {
+    Map<String, String> savedTexts = shape.parameterTexts();
+    String savedValue = shape.parameters().getOrDefault(name, ABSENT);
+    String value = job.parameters().getOrDefault(name, ABSENT);
+    String text = job.parameterTexts().getOrDefault(name, ABSENT);
+    String savedText = savedTexts == null ? savedValue : savedTexts.getOrDefault(name, ABSENT);
+    boolean isSameText = savedTexts != null && text.equals(savedText);
+    boolean hasIdentity =
+        IDENTITY_PATTERN.matcher(value).results().anyMatch(hash -> !text.contains(hash.group()));
+    boolean isUnchanged =
+        isSameText
+            ? savedValue.equals(value)
+                || (Arrays.equals(normalizeValue(savedValue), normalizeValue(value))
+                    && hasSameFingerprint(name, savedTexts, job))
+            : !hasIdentity && savedValue.equals(value);
+    return isUnchanged
+        ? Optional.empty()
+        : Optional.of(
+            "The parameter --%s=%s differs from the saved value %s."
+                .formatted(name, hasIdentity ? text : value, hasIdentity ? savedText : savedValue));
+  }
+
+  /** Compares the fingerprints of {@code name} that were saved, which depends on the release. */
   private static boolean hasSameFingerprint(
       String name, @Nullable Map<String, String> savedTexts, JobVersion job) {
-    String key = ParameterFingerprint.KEY_PREFIX + name;
-    String savedFingerprint = savedTexts == null ? null : savedTexts.get(key);
-    return savedFingerprint == null || savedFingerprint.equals(job.parameterTexts().get(key));
+    return savedTexts == null
+        || Stream.of(ParameterFingerprint.values())
+            .map(fingerprint -> fingerprint.getKey(name))
+            .filter(savedTexts::containsKey)
+            .allMatch(key -> Objects.equals(savedTexts.get(key), job.parameterTexts().get(key)));
   }
 
   /** Two inputs may share a parameter's name. An added or removed input has nothing to compare. */

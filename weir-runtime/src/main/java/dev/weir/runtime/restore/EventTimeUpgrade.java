@@ -37,9 +37,17 @@ final class EventTimeUpgrade {
     return List.copyOf(sourcesByName.values());
   }
 
-  /** Returns the saved snapshot, or for a new function an empty one at its inputs' watermark. */
-  OperatorSnapshot continueFunction(String name) {
+  /**
+   * Returns the saved snapshot, or for a new function an empty one at its inputs' watermark. A
+   * function of a change stream has no timers, so it falls back to an input that is read again.
+   */
+  OperatorSnapshot continueFunction(String name, boolean isChangeFunction) {
     OperatorSnapshot saved = clocks.findFunction(name);
+    if (saved != null && isChangeFunction)
+      return saved.withWatermark(
+          plan.listUpstreamSources(name).stream()
+              .mapToLong(source -> getSource(source).computeWatermark())
+              .reduce(saved.watermark(), Math::min));
     long inputWatermark = Long.MAX_VALUE;
     for (SourceNode<?> source : plan.listUpstreamSources(name)) {
       long watermark = getSource(source).computeWatermark();

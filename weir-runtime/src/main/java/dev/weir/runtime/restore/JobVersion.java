@@ -1,17 +1,23 @@
 package dev.weir.runtime.restore;
 
+import dev.weir.api.JobArguments;
 import dev.weir.runtime.task.ExecutionPlan;
 import java.util.Map;
 
 /**
  * What a job's code builds from its flags.
  *
- * @param parameterTexts as in {@link dev.weir.runtime.checkpoint.JobShape}
- * @param refusalsOfNewValues the message for each parameter that may only keep its saved value
+ * @param jarObject empty for a built-in job
+ * @param arguments those from which {@code plan} was built
  */
 public record JobVersion(
-    String jobType,
-    ExecutionPlan plan,
-    Map<String, String> parameters,
-    Map<String, String> parameterTexts,
-    Map<String, String> refusalsOfNewValues) {}
+    String jobType, String jarObject, ExecutionPlan plan, JobArguments arguments) {
+  public Map<String, String> parameters() {
+    return arguments.getParameters();
+  }
+
+  /** As in {@link dev.weir.runtime.checkpoint.JobShape}. */
+  public Map<String, String> parameterTexts() {
+    return arguments.getParameterTexts();
+  }
+}

@@ -5,6 +5,7 @@ import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobShape;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ public final class RestorePlanner {
   private final SortedMap<String, StateDeclarations> functions = new TreeMap<>();
   private final Map<String, JobShape.StreamKey> streamKeys;
   private final SinkUpgrade sinks;
+  private final UpsertUpgrade upserts;
   private final OutputShape output;
 
   private RestorePlanner(@Nullable CheckpointManifest saved, RestoreSpec spec) {
@@ -53,13 +56,13 @@ public final class RestorePlanner {
             node.name(),
             StateDeclarations.collectDeclarations(keyed, savedShapes.get(node.name())));
     }
-    for (String name : spec.droppedNames()) {
+    for (String name : spec.droppedNames().names()) {
       String[] parts = name.split("/", 2);
       StateDeclarations function = functions.get(parts[0]);
       boolean isState = parts.length == 2;
       if (isState
           ? function != null && function.declaresState(parts[1])
-          : function != null || hasSource(name))
+          : (function != null || hasSource(name)) && !listRemovedNames().contains(name))
         throw new ConfigurationException(
             "Invalid --drop-saved=%s: the new version still has it. To start it anew, give it another name."
                 .formatted(name));
@@ -69,13 +72,16 @@ public final class RestorePlanner {
       ChangeStreamUpgrade.checkVersion(saved, spec, functions);
       checkFunctions(saved);
       checkSources(saved);
+      checkDiscardedNames(saved);
     }
     checkNewParameters();
     sinks =
         new SinkUpgrade(
             saved == null || spec.isOutputNew() ? null : saved.shape(), plan.getGraph());
-    output = sinks.describeOutput(saved != null && saved.hasPendingKeys(), spec.parallelism());
     streamKeys = continueStreams();
+    if (saved != null) checkCode(saved);
+    upserts = new UpsertUpgrade(saved, spec, sinks, functions);
+    output = sinks.describeOutput(upserts, spec.parallelism());
   }
 
   /** Runs the checks of {@link #planRestore} that need no start positions. */
@@ -100,12 +106,55 @@ public final class RestorePlanner {
     return plan.listSources().stream().anyMatch(node -> node.name().equals(name));
   }
 
+  /** Returns the saved sources and functions that the version lacks. The two may share a name. */
+  private List<String> listRemovedNames() {
+    if (saved == null) return List.of();
+    return Stream.concat(
+            saved.sources().stream()
+                .filter(source -> !source.isTable() || functions.containsKey(source.name()))
+                .map(SourceSnapshot::name)
+                .filter(name -> !hasSource(name)),
+            savedShapes.keySet().stream().filter(name -> !functions.containsKey(name)))
+        .toList();
+  }
+
+  /** A job that has taken no checkpoint has copied only the state that its versions have kept. */
+  private void checkDiscardedNames(CheckpointManifest saved) {
+    if (!spec.isOutputNew()) return;
+    for (String name : saved.shape().discardedNames()) {
+      boolean wasSource = saved.sources().stream().anyMatch(source -> source.name().equals(name));
+      if ((functions.containsKey(name) && !savedShapes.containsKey(name))
+          || (hasSource(name) && !wasSource))
+        throw new ConfigurationException(
+            "An earlier version has dropped %s from this job's copy of its savepoint or import, so it would start empty. The job has published nothing: delete it, and submit this version from that savepoint or import."
+                .formatted(name));
+    }
+  }
+
+  /** Code cannot be compared, so it must be the same wherever the state depends on its results. */
+  private void checkCode(CheckpointManifest saved) {
+    if (spec.areFunctionsUnchanged()) return;
+    for (OperatorSnapshot operator : saved.operators()) {
+      StateDeclarations function = functions.get(operator.name());
+      if (function == null || operator.handles().isEmpty()) continue;
+      boolean isChangeFunction = ChangeStreamUpgrade.isChangeFunction(function);
+      if (!isChangeFunction && !function.expiresGroups()) continue;
+      Optional<String> change = DefinitionCheck.findChangedCode(saved.shape(), spec.version());
+      if (change.isEmpty()) return;
+      throw new ConfigurationException(
+          (isChangeFunction
+                  ? "%s The function %s belongs to a change stream, whose saved rows are not recomputed. If all of its filters, mappers, joiners and selectors give the same results as before, add --functions-unchanged. Otherwise start a new job with a new output."
+                  : "%s The function %s belongs to groupUntil, whose expired keys would restart from zero with another start selector. If that selector gives the same results as before, add --functions-unchanged. Otherwise rename the operator and its stream.")
+              .formatted(change.get(), operator.name()));
+    }
+  }
+
   private void checkFunctions(CheckpointManifest saved) {
     savedShapes.forEach(
         (name, shape) -> {
           StateDeclarations declarations = functions.get(name);
           if (declarations != null) declarations.checkCompatibility(shape);
-          else if (!TableUpgrade.isTableFunction(saved, name))
+          else if (!TableUpgrade.isTableFunction(saved, name) && !UpsertShuffle.isShuffleName(name))
             checkDropped("function", name, "state");
         });
   }
@@ -125,7 +174,7 @@ public final class RestorePlanner {
   }
 
   private void checkDropped(String kind, String name, String content) {
-    if (!spec.droppedNames().contains(name))
+    if (!spec.droppedNames().hasName(name))
       throw new ConfigurationException(
           "The job no longer has the %1$s %2$s, whose saved %3$s would be lost. To accept that, add --drop-saved %2$s."
               .formatted(kind, name, content));
@@ -134,12 +183,15 @@ public final class RestorePlanner {
   private void checkNewParameters() {
     Map<String, String> savedValues = saved == null ? Map.of() : saved.shape().parameters();
     spec.version()
-        .refusalsOfNewValues()
+        .arguments()
+        .getRefusalsOfNewValues()
         .forEach(
             (name, message) -> {
               if (!Objects.equals(spec.version().parameters().get(name), savedValues.get(name)))
                 throw new ConfigurationException(message);
             });
+    List<String> refusals = spec.version().arguments().listRefusals();
+    if (!refusals.isEmpty()) throw new ConfigurationException(refusals.getFirst());
   }
 
   /** Checks the output streams against the saved ones, and returns the keys to save. */
@@ -158,9 +210,10 @@ public final class RestorePlanner {
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
     functions.forEach(
         (name, declarations) -> {
-          OperatorSnapshot operator = upgrade.continueFunction(name);
+          OperatorSnapshot operator =
+              upgrade.continueFunction(name, ChangeStreamUpgrade.isChangeFunction(declarations));
           operators.add(
-              sinks.needsScan() && !operator.handles().isEmpty()
+              upserts.needsScan() && !operator.handles().isEmpty()
                   ? operator.withPendingKeys(List.of(HashRange.ALL))
                   : operator);
           JobShape.OperatorShape shape =
@@ -186,8 +239,19 @@ public final class RestorePlanner {
             streamKeys,
             Map.of(),
             new TreeMap<>(spec.clockJumpDecisions()),
-            output);
+            output,
+            version.jarObject(),
+            listDiscardedNames());
     return new RestorePlan(shape, upgrade.listSources(), operators);
+  }
+
+  private List<String> listDiscardedNames() {
+    if (saved == null || !spec.isOutputNew()) return List.of();
+    return Stream.concat(
+            saved.shape().discardedNames().stream(),
+            listRemovedNames().stream().filter(spec.droppedNames()::hasName))
+        .distinct()
+        .toList();
   }
 
   /** A new time map has expired nothing. */
@@ -206,6 +270,9 @@ public final class RestorePlanner {
     List<PartitionState> partitions = new ArrayList<>();
     if (start.continuesSaved())
       savedSource.ifPresent(source -> partitions.addAll(source.partitions()));
+    // A change stream that a bounded job has read to its end may have grown since.
+    if (node.hasChanges() && !node.source().isBounded())
+      partitions.replaceAll(PartitionState::clearFinished);
     List<PartitionPosition> positions = start.positions();
     if (positions.isEmpty())
       throw new ConfigurationException(

@@ -3,14 +3,12 @@ package dev.weir.runtime.restore;
 import dev.weir.api.source.PartitionPosition;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * All that a job's start state depends on, besides its checkpoint.
  *
- * @param droppedNames the saved sources, functions and states, as {@code FUNCTION/STATE}, that
- *     {@code version} may lack
- * @param isOutputNew whether the checkpoint is that of another job
+ * @param areFunctionsUnchanged whether the functions whose results are saved are declared unchanged
+ * @param isOutputNew whether the checkpoint is that of another job or of an import
  * @param isInputReplaced whether the streams start anew instead of at their saved positions
  * @param isFinished whether the job has read its input to the end
  * @param startsBySource empty until the input has been asked
@@ -18,7 +16,8 @@ import java.util.Set;
 public record RestoreSpec(
     JobVersion version,
     Map<String, Boolean> clockJumpDecisions,
-    Set<String> droppedNames,
+    DroppedNames droppedNames,
+    boolean areFunctionsUnchanged,
     boolean isOutputNew,
     int parallelism,
     boolean isInputReplaced,
@@ -32,6 +31,7 @@ public record RestoreSpec(
         version,
         clockJumpDecisions,
         droppedNames,
+        areFunctionsUnchanged,
         isOutputNew,
         parallelism,
         isInputReplaced,

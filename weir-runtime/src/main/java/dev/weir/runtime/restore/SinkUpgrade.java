@@ -1,31 +1,17 @@
 package dev.weir.runtime.restore;
 
-import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.NamedSink;
-import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Column;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OutputShape;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fits the sinks of a new version of a job to those of its checkpoint.
- *
- * <p>Invariant: each upsert stream that gets another sink is scanned, so that the sink has the rows
- * of all saved keys. That sink has never had the stream, because a scan visits no deleted key.
- */
+/** Fits the sinks of a new version of a job to those of its checkpoint. */
 public final class SinkUpgrade {
-  /**
-   * With a sink's name, the argument of {@code --drop-saved} that abandons its unpublished rows.
-   */
-  public static final String DROP_PREFIX = "sink:";
-
   /** More would add little speed, and many small parts. */
   private static final int MAX_UPSERT_SHARD_COUNT = 128;
 
@@ -97,29 +83,29 @@ public final class SinkUpgrade {
             .getOutput()
             .findSink(sink.name())
             .filter(other -> other.streams().equals(streams))
+            .filter(
+                other ->
+                    other.instantColumns() == null
+                        || other.instantColumns().equals(listInstantColumns(sink)))
             .isPresent()
         && (!mayHaveOwnFormat || shape.sinkType().equals(sink.sink().getClass().getName()))
         && streams.stream()
             .allMatch(stream -> StreamUpgrade.hasSameDeclaration(shape, graph, stream));
   }
 
-  /** Returns whether the version must visit all saved keys. */
-  boolean needsScan() {
-    return !listMovedUpserts().isEmpty();
-  }
-
-  private List<String> listMovedUpserts() {
-    return sinks.stream()
+  /** A string and an instant are staged alike, but a sink may encode only the latter as a time. */
+  private static List<String> listInstantColumns(NamedSink sink) {
+    return sink.streams().stream()
         .flatMap(
-            sink ->
-                sink.streams().stream()
-                    .filter(stream -> stream.isUpsert() && isMoved(sink, stream.name())))
-        .map(OutputSchema::name)
+            stream ->
+                stream.format().columns().stream()
+                    .filter(column -> column instanceof Column.OfString<?> text && text.isInstant())
+                    .map(column -> stream.name() + "." + column.name()))
+        .sorted()
         .toList();
   }
 
-  /** {@code hasPendingKeys} is whether the checkpoint is in the middle of a scan. */
-  OutputShape describeOutput(boolean hasPendingKeys, int parallelism) {
+  OutputShape describeOutput(UpsertUpgrade upserts, int parallelism) {
     return new OutputShape(
         sinks.stream()
             .map(
@@ -129,43 +115,13 @@ public final class SinkUpgrade {
                         sink.sink().describeLocation(),
                         sink.listStreamNames(),
                         sink.sink().getCommitInterval().toMillis(),
-                        continueFormerUpserts(sink)))
+                        upserts.listFormerUpserts(sink),
+                        listInstantColumns(sink)))
             .toList(),
         graph.sinks().maxBacklog(),
         graph.sinks().maxCombinedRows(),
         Math.min(parallelism, MAX_UPSERT_SHARD_COUNT),
-        selectScannedStreams(hasPendingKeys),
+        upserts.selectScannedStreams(),
         Map.of());
-  }
-
-  /** Refuses the return of an upsert stream from another sink to {@code sink}. */
-  private List<String> continueFormerUpserts(NamedSink sink) {
-    if (saved == null) return List.of();
-    Set<String> streams = new TreeSet<>();
-    saved
-        .getOutput()
-        .findSink(sink.name())
-        .ifPresent(previous -> streams.addAll(previous.formerUpserts()));
-    for (String stream : sink.listStreamNames()) {
-      if (streams.contains(stream) && isMoved(sink, stream))
-        throw new ConfigurationException(
-            "The upsert stream %s cannot return to %s, which would keep the rows of keys that were deleted since it left. Leave the stream at its sink, or start a new job with new outputs from a savepoint."
-                .formatted(stream, sink.sink().describeLocation()));
-    }
-    listSavedStreams(sink).stream().filter(saved::isUpsert).forEach(streams::add);
-    sink.listStreamNames().forEach(streams::remove);
-    return List.copyOf(streams);
-  }
-
-  private @Nullable List<String> selectScannedStreams(boolean hasPendingKeys) {
-    List<String> previous = saved == null ? null : saved.getOutput().scannedStreams();
-    if (!needsScan()) return previous;
-    if (!hasPendingKeys) return listMovedUpserts();
-    // A second scan would repeat the appended rows of the first.
-    if (previous == null)
-      throw new ConfigurationException(
-          "The streams %s cannot get another sink while the job publishes the state that it has started with. Repeat the change when its commit records have \"complete\": true."
-              .formatted(listMovedUpserts()));
-    return Stream.concat(previous.stream(), listMovedUpserts().stream()).distinct().toList();
   }
 }

@@ -4,6 +4,9 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.internal.FunctionWrapper;
+import dev.weir.api.internal.OperatorSettings;
+import dev.weir.api.internal.operator.GroupEnd;
 import dev.weir.api.state.ListState;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.OrderedState;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +32,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state that one keyed function declares, found by creating the function without a store. */
-public final class StateDeclarations implements StateRegistry {
+public final class StateDeclarations implements StateRegistry, OperatorSettings {
   private record Declaration(
       String kind, @Nullable Codec<?> keyCodec, Codec<?> valueCodec, @Nullable Duration retention) {
     String describeType() {
@@ -51,6 +55,10 @@ public final class StateDeclarations implements StateRegistry {
   /** The arguments of {@link #dropState}, whether or not they were saved. */
   private final Set<String> requestedDrops = new TreeSet<>();
 
+  private final Map<String, String> settings = new TreeMap<>();
+  private boolean processesSavedKeys;
+  private boolean hasMigrations;
+
   private StateDeclarations(KeyedNode<?, ?, ?> node, JobShape.@Nullable OperatorShape savedShape) {
     this.node = savedShape == null ? node : savedShape.adaptKeyCodec(node);
     this.savedShape = savedShape;
@@ -62,7 +70,8 @@ public final class StateDeclarations implements StateRegistry {
   public static StateDeclarations collectDeclarations(
       KeyedNode<?, ?, ?> node, JobShape.@Nullable OperatorShape saved) {
     StateDeclarations collected = new StateDeclarations(node, saved);
-    var _ = node.factory().apply(collected);
+    collected.processesSavedKeys =
+        FunctionWrapper.processesSavedKeys(node.factory().apply(collected));
     for (Map.Entry<String, Declaration> declaration : collected.declarations.entrySet()) {
       String name = declaration.getKey();
       if (declaration.getValue().isTable(name)) continue;
@@ -104,6 +113,48 @@ public final class StateDeclarations implements StateRegistry {
             codecsByName.put(
                 name, new StateCodecs(declaration.keyCodec(), declaration.valueCodec())));
     return codecsByName;
+  }
+
+  /** Returns whether the function overrides {@link dev.weir.api.KeyedFunction#processSavedKey}. */
+  boolean processesSavedKeys() {
+    return processesSavedKeys;
+  }
+
+  /** Returns whether the function is one of {@link dev.weir.api.KeyedStream#groupUntil}. */
+  boolean expiresGroups() {
+    return declarations.values().stream()
+        .anyMatch(state -> state.valueCodec().getSchema().contains(GroupEnd.BOUNDED_SCHEMA_PREFIX));
+  }
+
+  /** Returns whether the function converts a state of an earlier version. */
+  public boolean hasMigrations() {
+    return hasMigrations;
+  }
+
+  @Override
+  public void addKeyMigration(Runnable migration) {
+    hasMigrations = true;
+  }
+
+  @Override
+  public <S, V> TimeMapState<V> migrateTimeMapState(
+      String savedName,
+      Codec<S> savedCodec,
+      Duration retention,
+      Function<? super S, ? extends V> converter,
+      TimeMapState<V> current) {
+    hasMigrations |= hasSavedState(savedName);
+    return StateRegistry.super.migrateTimeMapState(
+        savedName, savedCodec, retention, converter, current);
+  }
+
+  public Map<String, String> getSettings() {
+    return settings;
+  }
+
+  @Override
+  public void addSetting(String name, String value) {
+    settings.put(name, value);
   }
 
   boolean declaresState(String name) {
@@ -150,7 +201,7 @@ public final class StateDeclarations implements StateRegistry {
           if (!schemas.isEmpty()) earlierSchemas.put(name, schemas);
         });
     return new JobShape.OperatorShape(
-        node.partitioning().keyCodec().getSchema(), states, earlierSchemas);
+        node.partitioning().keyCodec().getSchema(), states, earlierSchemas, settings);
   }
 
   /**
@@ -164,6 +215,7 @@ public final class StateDeclarations implements StateRegistry {
           "The key of the function %s changed from %s to %s; a key's encoding cannot change"
               .formatted(node.name(), saved.keySchema(), keySchema));
     }
+    checkSettings(Objects.requireNonNullElse(saved.settings(), settings));
     saved
         .states()
         .forEach(
@@ -205,12 +257,24 @@ public final class StateDeclarations implements StateRegistry {
             });
   }
 
+  private void checkSettings(Map<String, String> savedSettings) {
+    savedSettings.forEach(
+        (name, savedValue) -> {
+          String value = settings.getOrDefault(name, savedValue);
+          if (value.equals(savedValue)) return;
+          throw new ConfigurationException(
+              "The function %s saved its state with %s=%s, and cannot continue with %s. Keep the saved value, or start a new job."
+                  .formatted(node.name(), name, savedValue, value));
+        });
+  }
+
   @Override
   @SuppressWarnings("unchecked")
   public <V> ValueState<V> declareValueState(String name, Codec<V> codec) {
     return declareState(
         name,
-        new Declaration("value", null, savedSchemas.adaptValueCodec(name, codec), null),
+        new Declaration(
+            JobShape.StateShape.VALUE_KIND, null, savedSchemas.adaptValueCodec(name, codec), null),
         ValueState.class);
   }
 
@@ -262,6 +326,10 @@ public final class StateDeclarations implements StateRegistry {
   }
 
   private <S> S declareState(String name, Declaration declaration, Class<S> type) {
+    if (declaration.valueCodec().getSchema() == null)
+      throw new ConfigurationException(
+          "The function %s declares the state %s with a codec whose getSchema() returns null"
+              .formatted(node.name(), name));
     if (declarations.put(name, declaration) != null) {
       throw new ConfigurationException(
           "The function %s declares the state %s twice".formatted(node.name(), name));

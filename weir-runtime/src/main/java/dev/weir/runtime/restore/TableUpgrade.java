@@ -76,7 +76,7 @@ public final class TableUpgrade {
           if (isTableState(name, state.valueSchema()))
             states.putIfAbsent(name, JobShape.StateShape.DROPPED);
         });
-    return new JobShape.OperatorShape(shape.keySchema(), states, shape.earlierValueSchemas());
+    return shape.withStates(states);
   }
 
   private static void checkState(

@@ -62,7 +62,9 @@ final class ForkBaseline {
             !origin.isInputReplaced() && ClockMigration.predatesFirstOffsets(shape)
                 ? null
                 : restorePoint.shape().clockJumpDecisions(),
-            null),
+            null,
+            shape.jarObject(),
+            restorePoint.shape().discardedNames()),
         sources,
         origin.isInputReplaced() ? operators : restoreWatermarks(operators, parent),
         List.of());

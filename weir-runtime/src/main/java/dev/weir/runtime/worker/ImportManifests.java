@@ -1,7 +1,6 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
-import dev.weir.api.JobArguments;
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
@@ -13,6 +12,11 @@ import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.restore.DefinitionCheck;
+import dev.weir.runtime.restore.DroppedNames;
+import dev.weir.runtime.restore.JobVersion;
+import dev.weir.runtime.restore.RestorePlanner;
+import dev.weir.runtime.restore.RestoreSpec;
 import dev.weir.runtime.restore.StateCodecs;
 import dev.weir.runtime.restore.StateDeclarations;
 import dev.weir.runtime.restore.TableUpgrade;
@@ -35,8 +39,8 @@ public final class ImportManifests {
   private ImportManifests() {}
 
   /** Gives each stream one partition at {@code watermark}, which the job's real partitions join. */
-  public static CheckpointManifest createTemplate(
-      String jobType, JobArguments arguments, ExecutionPlan plan, long watermark) {
+  public static CheckpointManifest createTemplate(JobVersion version, long watermark) {
+    ExecutionPlan plan = version.plan();
     List<SourceSnapshot> streams =
         plan.listSources().stream()
             .filter(node -> !node.isTable())
@@ -46,16 +50,24 @@ public final class ImportManifests {
         listFunctions(plan).stream()
             .map(node -> new OperatorSnapshot(node.name(), watermark, List.of()))
             .toList();
-    return createManifest(plan, describeShape(jobType, arguments, plan, null), streams, operators);
+    return createManifest(plan, describeShape(version, null), streams, operators);
   }
 
-  /** Continues the positions and times of {@code exported}, if the job can read its state. */
+  /**
+   * Continues the positions and times of {@code exported}, if {@code version} could continue it as
+   * a savepoint. The template has the shape of {@code version}, so no later check sees the change.
+   * The arguments are those of {@link RestoreSpec}.
+   */
   public static CheckpointManifest continueExport(
-      String jobType, JobArguments arguments, ExecutionPlan plan, CheckpointManifest exported) {
+      JobVersion version,
+      CheckpointManifest exported,
+      DroppedNames dropped,
+      boolean areFunctionsUnchanged) {
+    ExecutionPlan plan = version.plan();
     if (exported.shape().parameterTexts() == null)
       throw new ConfigurationException(
           "The exported checkpoint has a manifest before version 5. Resume its job, and export a new checkpoint.");
-    JobShape shape = describeShape(jobType, arguments, plan, exported);
+    JobShape shape = describeShape(version, exported);
     List<OperatorSnapshot> operators = new ArrayList<>();
     for (OperatorSnapshot operator : exported.operators()) {
       if (shape.operators().containsKey(operator.name()))
@@ -65,6 +77,27 @@ public final class ImportManifests {
             "The job has no function %s, whose exported state would be lost"
                 .formatted(operator.name()));
     }
+    DefinitionCheck.checkOmittedParameters(exported.shape(), null, version, dropped);
+    // The template keeps all exported sources, and the submission checks them and the output.
+    List<String> deferredNames = new ArrayList<>();
+    exported.sources().forEach(source -> deferredNames.add(source.name()));
+    plan.listSources().forEach(source -> deferredNames.remove(source.name()));
+    listFunctions(plan).forEach(function -> deferredNames.remove(function.name()));
+    plan.getGraph()
+        .getOutputSchemas()
+        .forEach(stream -> deferredNames.add(DroppedNames.STREAM_PREFIX + stream.name()));
+    RestorePlanner.checkRestore(
+        exported,
+        new RestoreSpec(
+            version,
+            Map.of(),
+            new DroppedNames(deferredNames),
+            areFunctionsUnchanged,
+            /* isOutputNew= */ true,
+            /* parallelism= */ 1,
+            /* isInputReplaced= */ false,
+            /* isFinished= */ false,
+            Map.of()));
     List<SourceSnapshot> streams =
         exported.sources().stream().filter(source -> !source.isTable()).toList();
     return createManifest(plan, shape, streams, operators);
@@ -116,17 +149,12 @@ public final class ImportManifests {
         List.of());
   }
 
-  private static JobShape describeShape(
-      String jobType,
-      JobArguments arguments,
-      ExecutionPlan plan,
-      @Nullable CheckpointManifest exported) {
+  private static JobShape describeShape(JobVersion version, @Nullable CheckpointManifest exported) {
     Map<String, JobShape.OperatorShape> shapes = new TreeMap<>();
-    for (KeyedNode<?, ?, ?> function : listFunctions(plan)) {
+    for (KeyedNode<?, ?, ?> function : listFunctions(version.plan())) {
       JobShape.OperatorShape saved =
           exported == null ? null : exported.shape().operators().get(function.name());
       StateDeclarations declarations = StateDeclarations.collectDeclarations(function, saved);
-      if (saved != null) declarations.checkCompatibility(saved);
       shapes.put(
           function.name(),
           declarations.describeShape(
@@ -135,17 +163,19 @@ public final class ImportManifests {
                       retentionMillis, computeExpiredTime(exported, function.name(), state))));
     }
     return new JobShape(
-        jobType,
-        new TreeMap<>(arguments.getParameters()),
-        new TreeMap<>(arguments.getParameterTexts()),
-        plan.describeNodes(),
+        version.jobType(),
+        version.parameters(),
+        version.parameterTexts(),
+        version.plan().describeNodes(),
         shapes,
         /* sinkType= */ "",
         Map.of(),
         Map.of(),
         Map.of(),
         exported == null ? Map.of() : exported.shape().clockJumpDecisions(),
-        /* output= */ null);
+        /* output= */ null,
+        version.jarObject(),
+        List.of());
   }
 
   /**

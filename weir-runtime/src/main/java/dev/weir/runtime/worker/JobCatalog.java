@@ -39,19 +39,17 @@ final class JobCatalog {
    */
   record LoadedJob(
       String jobType,
+      String jarObject,
       ExecutionPlan plan,
-      Map<String, String> parameters,
-      Map<String, String> parameterTexts,
-      Map<String, String> refusalsOfNewValues,
+      JobArguments arguments,
       ClassLoader classLoader,
       KeptWindows windows) {
     JobVersion getVersion() {
-      return new JobVersion(jobType, plan, parameters, parameterTexts, refusalsOfNewValues);
+      return new JobVersion(jobType, jarObject, plan, arguments);
     }
 
     LoadedJob withPlan(ExecutionPlan newPlan) {
-      return new LoadedJob(
-          jobType, newPlan, parameters, parameterTexts, refusalsOfNewValues, classLoader, windows);
+      return new LoadedJob(jobType, jarObject, newPlan, arguments, classLoader, windows);
     }
   }
 
@@ -203,10 +201,9 @@ final class JobCatalog {
     arguments.checkAllFlagsRead();
     return new LoadedJob(
         cached.definition.jobType(),
+        Objects.requireNonNullElse(cached.definition.jarObject(), ""),
         new ExecutionPlan(graph),
-        arguments.getParameters(),
-        arguments.getParameterTexts(),
-        arguments.getRefusalsOfNewValues(),
+        arguments,
         callLoader(() -> cached.loader.getContextClassLoader(cached.definition)),
         windows);
   }

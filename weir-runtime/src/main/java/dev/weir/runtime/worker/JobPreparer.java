@@ -2,10 +2,13 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.runtime.backup.BackupManifest;
+import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -24,12 +27,12 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.restore.DecisionCheck;
 import dev.weir.runtime.restore.DefinitionCheck;
+import dev.weir.runtime.restore.DroppedNames;
 import dev.weir.runtime.restore.JobVersion;
 import dev.weir.runtime.restore.RestorePlan;
 import dev.weir.runtime.restore.RestorePlanner;
 import dev.weir.runtime.restore.RestoreSpec;
 import dev.weir.runtime.restore.RestoreSpec.SourceStart;
-import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.CorruptObjectException;
@@ -45,8 +48,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,7 @@ final class JobPreparer {
 
   private final JobCatalog.LoadedJob job;
   private List<String> changedSinks = List.of();
+  private boolean areFunctionsUnchanged;
 
   JobPreparer(Platform platform, JobCatalog catalog, Command.Prepare command, String workerName)
       throws IOException {
@@ -197,15 +199,24 @@ final class JobPreparer {
 
   private CheckpointRef createRestorePoint() throws IOException {
     CheckpointManifest migrated = migrateAndCheckDefinition();
-    boolean isOutputNew = command.origin() != null;
+    Optional<Map<String, String>> previousFlags = readPreviousFlags();
+    previousFlags.ifPresent(
+        flags ->
+            DefinitionCheck.checkOmittedFlags(
+                flags.keySet(), job.getVersion(), collectDroppedNames()));
     SinkPreparer sinks =
         new SinkPreparer(
             command,
             job.plan().getGraph(),
-            isOutputNew || migrated == null ? null : migrated.shape(),
-            isOutputNew || restorePoint == null ? null : restorePoint.shape(),
+            isOutputNew() || migrated == null ? null : migrated.shape(),
+            command.origin() != null || restorePoint == null ? null : restorePoint.shape(),
+            sink ->
+                isSameDefinition()
+                    || previousFlags
+                        .filter(flags -> job.arguments().hasSameSinkFlags(sink, flags))
+                        .isPresent(),
             this::callServer);
-    changedSinks = sinks.listChangedSinks(createSpec().droppedNames());
+    changedSinks = sinks.listChangedSinks(collectDroppedNames());
     if (!isTrial()) sinks.checkPublished(changedSinks);
     RestorePlan plan = planRestore(migrated);
     for (Map.Entry<String, JobShape.OperatorShape> function : plan.shape().operators().entrySet())
@@ -266,10 +277,30 @@ final class JobPreparer {
         saved == null
             ? null
             : migration.migrateManifest(saved, isTrial() ? null : savedObjects, current);
+    JobShape savedShape = migrated == null ? null : migrated.shape();
     if (!command.allowsNewParameters())
-      DefinitionCheck.checkSameParameters(
-          current, migrated == null ? null : migrated.shape(), version);
+      DefinitionCheck.checkSameParameters(current, savedShape, version);
+    DefinitionCheck.checkOmittedParameters(current, savedShape, version, collectDroppedNames());
+    // A version that is prepared again need not repeat its declaration.
+    JobSpec.Target target = command.isSubmission() ? command.job().spec().target() : null;
+    areFunctionsUnchanged =
+        (target != null && target.areFunctionsUnchanged())
+            || (command.origin() == null
+                && DefinitionCheck.findChangedCode(current, version).isEmpty());
     return migrated;
+  }
+
+  /** Returns the flags of the definition that this one replaces. */
+  private Optional<Map<String, String>> readPreviousFlags() throws IOException {
+    JobRecord.Configuration previous = command.job().configuration();
+    if (previous == null || isSameDefinition()) return Optional.empty();
+    try {
+      return Optional.of(JobRecord.readDefinition(objects, previous.definitionObject()).flags());
+    } catch (ObjectNotFoundException | CorruptObjectException failure) {
+      // A new submission is the only repair, and the manifest still has the parameters.
+      LOG.warn("Cannot read the previous flags of job {}", command.job().name(), failure);
+      return Optional.empty();
+    }
   }
 
   private RestorePlan planRestore(@Nullable CheckpointManifest migrated) throws IOException {
@@ -298,45 +329,41 @@ final class JobPreparer {
     return plan;
   }
 
+  private DroppedNames collectDroppedNames() {
+    DroppedNames dropped = new DroppedNames(command.droppedNames());
+    return saved != null && restorePoint != null && isSameDefinition() && !isCheckpointOfVersion()
+        ? dropped.withAdmitted(saved, restorePoint)
+        : dropped;
+  }
+
+  /** Returns whether the job's current version has taken the last checkpoint. */
+  private boolean isCheckpointOfVersion() {
+    return command
+        .job()
+        .checkpoints()
+        .findLastCheckpoint()
+        .filter(last -> last.equals(savedRef))
+        .isPresent();
+  }
+
+  /** Returns whether the job has taken no checkpoint since it started from existing state. */
+  private boolean isOutputNew() {
+    return command.origin() != null
+        || (command.job().origin() != null
+            && command.job().checkpoints().findLastCheckpoint().isEmpty());
+  }
+
   private RestoreSpec createSpec() {
-    // A version that is prepared again need not repeat what it has dropped since the checkpoint.
-    Set<String> droppedNames = new TreeSet<>(listNames(isSameDefinition() ? saved : null));
-    droppedNames.removeAll(listNames(restorePoint));
-    droppedNames.addAll(command.droppedNames());
     return new RestoreSpec(
         job.getVersion(),
         command.configuration().settings().clockJumpDecisions(),
-        droppedNames,
-        command.origin() != null,
+        collectDroppedNames(),
+        areFunctionsUnchanged,
+        isOutputNew(),
         command.configuration().settings().parallelism(),
         isInputReplaced(),
         command.job().goal().state() == JobState.FINISHED,
         Map.of());
-  }
-
-  /** Returns the sources, sinks, functions and states, as {@code --drop-saved} names them. */
-  private static Set<String> listNames(@Nullable CheckpointManifest manifest) {
-    Set<String> names = new TreeSet<>();
-    if (manifest == null) return names;
-    manifest.sources().forEach(source -> names.add(source.name()));
-    manifest
-        .shape()
-        .getOutput()
-        .listSinkNames()
-        .forEach(sink -> names.add(SinkUpgrade.DROP_PREFIX + sink));
-    manifest
-        .shape()
-        .operators()
-        .forEach(
-            (function, shape) -> {
-              names.add(function);
-              shape
-                  .collectSchemas()
-                  .valueSchemas()
-                  .keySet()
-                  .forEach(state -> names.add(function + "/" + state));
-            });
-    return names;
   }
 
   private boolean isInputReplaced() {
@@ -366,13 +393,29 @@ final class JobPreparer {
    */
   private Optional<JobVersion> loadPreviousVersion() throws IOException {
     JobRecord.Configuration previous = command.job().configuration();
-    if (previous == null) return Optional.empty();
     try {
+      if (previous == null) return loadBackupVersion();
       return Optional.of((isSameDefinition() ? job : loadJob(previous)).getVersion());
     } catch (RuntimeException | ObjectNotFoundException | CorruptObjectException failure) {
       LOG.warn("Cannot load the previous version of job {}", command.job().name(), failure);
       return Optional.empty();
     }
+  }
+
+  /** A backup has the definition of its job, unlike a savepoint. */
+  private Optional<JobVersion> loadBackupVersion() throws IOException {
+    StartPoint origin = command.origin();
+    if (origin == null || !origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX))
+      return Optional.empty();
+    BackupManifest backup =
+        BackupSet.forId(platform.objects(), origin.jobId()).readManifest(origin.getCheckpoint());
+    return Optional.of(
+        catalog
+            .loadJob(
+                origin.jobId(),
+                backup.configuration().definitionObject(),
+                Objects.requireNonNull(saved).shape().parameters().keySet())
+            .getVersion());
   }
 
   /** A running job keeps the partitions of a bounded source, as it does in a recovery. */
@@ -390,6 +433,7 @@ final class JobPreparer {
   }
 
   private Optional<String> findPreviousLocation(String sourceName) throws IOException {
+    if (command.job().configuration() == null) return Optional.empty();
     return loadPreviousVersion().stream()
         .flatMap(previous -> previous.plan().listSources().stream())
         .filter(previous -> previous.name().equals(sourceName))

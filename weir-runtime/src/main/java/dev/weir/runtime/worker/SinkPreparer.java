@@ -5,23 +5,25 @@ import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
+import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.publish.OutputCheck;
+import dev.weir.runtime.restore.DroppedNames;
 import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.runtime.restore.StreamUpgrade;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,7 @@ final class SinkPreparer {
   private final ServerCaller caller;
   private final @Nullable JobShape saved;
   private final @Nullable JobShape current;
+  private final Predicate<Sink> hasSameFlags;
   private final SinkUpgrade upgrade;
 
   /**
@@ -47,26 +50,28 @@ final class SinkPreparer {
    *
    * @param saved that of the last checkpoint
    * @param current that of the version that is replaced
+   * @param hasSameFlags whether that version has created a sink from the same flags
    */
   SinkPreparer(
       Command.Prepare command,
       JobGraph graph,
       @Nullable JobShape saved,
       @Nullable JobShape current,
+      Predicate<Sink> hasSameFlags,
       ServerCaller caller) {
     this.command = command;
     this.caller = caller;
     this.saved = saved;
     this.current = current;
+    this.hasSameFlags = hasSameFlags;
     upgrade = new SinkUpgrade(saved, graph);
   }
 
   /** Returns the sinks that must have published all of their rows before this version starts. */
-  List<String> listChangedSinks(Set<String> droppedNames) {
-    Set<String> droppedSinks = new HashSet<>(droppedNames);
-    upgrade.getSinks().forEach(sink -> droppedSinks.remove(SinkUpgrade.DROP_PREFIX + sink.name()));
+  List<String> listChangedSinks(DroppedNames dropped) {
+    List<String> keptNames = upgrade.getSinks().stream().map(NamedSink::name).toList();
     return upgrade.listChangedSinks().stream()
-        .filter(name -> !droppedSinks.contains(SinkUpgrade.DROP_PREFIX + name))
+        .filter(name -> keptNames.contains(name) || !dropped.hasSink(name))
         .toList();
   }
 
@@ -78,12 +83,17 @@ final class SinkPreparer {
       throw new ConfigurationException(
           isRemoved
               ? "The job no longer has the sink %1$s, whose unpublished rows would be lost. To accept that, add --drop-saved %2$s%1$s."
-                  .formatted(name, SinkUpgrade.DROP_PREFIX)
+                  .formatted(name, DroppedNames.SINK_PREFIX)
               : "The job has unpublished output, so its kind of sink, its output streams and their columns cannot change, nor a stream's key or its kind, appends or upserts. Resume the previous version and stop it first.");
     }
   }
 
   private boolean isUnchanged(NamedSink sink) {
+    return hasSameOutput(sink) && hasSameFlags.test(sink.sink());
+  }
+
+  /** A location has no options, and those may select another catalog or layout. */
+  private boolean hasSameOutput(NamedSink sink) {
     return current != null
         && current.getOutput().combinesCheckpoints()
         && upgrade.getSinks().size() > 1
@@ -162,6 +172,9 @@ final class SinkPreparer {
           isUnchanged(sink)
               ? Objects.requireNonNull(current).shardCounts()
               : caller.callServer(() -> prepareSink(sink));
+      // One transaction may combine the sink's backlog with the next checkpoints.
+      if (hasSameOutput(sink) && command.job().checkpoints().getPosition(sink.name()).isBehind())
+        counts = Objects.requireNonNull(current).shardCounts();
       for (OutputSchema<?> stream : sink.streams()) {
         Integer count = counts.get(stream.name());
         if (count == null) continue;

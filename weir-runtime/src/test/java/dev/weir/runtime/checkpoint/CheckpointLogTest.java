@@ -15,7 +15,10 @@ final class CheckpointLogTest {
     OutputShape output =
         new OutputShape(
             Stream.of("default", "lake")
-                .map(name -> new OutputShape.SinkShape(name, name, List.of(name), 0, List.of()))
+                .map(
+                    name ->
+                        new OutputShape.SinkShape(
+                            name, name, List.of(name), 0, List.of(), List.of()))
                 .toList(),
             10_000,
             1,
@@ -24,7 +27,8 @@ final class CheckpointLogTest {
             Map.of());
     JobShape shape =
         new JobShape(
-            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, output);
+            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, output, "",
+            List.of());
     CheckpointLog log = CheckpointLog.EMPTY;
     for (int checkpoint = 1; checkpoint <= 5000; checkpoint++) {
       String id = new UUID(checkpoint, checkpoint).toString();

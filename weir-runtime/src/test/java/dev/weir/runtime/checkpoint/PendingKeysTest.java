@@ -26,7 +26,8 @@ final class PendingKeysTest {
             "count", 0, List.of(handle), null, predatesScans ? null : List.of(), HeldRecords.NONE);
     JobShape shape =
         new JobShape(
-            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null);
+            "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null, "",
+            List.of());
     CheckpointManifest manifest =
         new CheckpointManifest("job", 5, null, shape, List.of(), List.of(operator), List.of());
     CheckpointRef ref = manifest.createRef("data/manifest", 0);

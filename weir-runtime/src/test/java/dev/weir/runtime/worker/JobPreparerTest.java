@@ -222,7 +222,7 @@ final class JobPreparerTest {
             .withCheckpoints(record.checkpoints().withRestorePoint(restorePoint));
     allowsNewParameters = false;
 
-    assertThat(prepareJob(Map.of(), null).checkpoint()).isEqualTo(1);
+    assertThat(prepareJob(Map.of("divisor", "1"), null).checkpoint()).isEqualTo(1);
     assertThatThrownBy(() -> prepareJob(Map.of("factors", "3,2"), null))
         .hasMessageContaining("differs from the saved value");
     assertThatThrownBy(() -> prepareJob(Map.of("divisor", "2"), null))

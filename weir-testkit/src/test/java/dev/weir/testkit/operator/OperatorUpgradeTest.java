@@ -194,14 +194,12 @@ final class OperatorUpgradeTest {
   private void submitJob(String name, @Nullable SavepointOrigin origin, List<String> droppedNames) {
     JobSubmission submission =
         new JobSubmission(
-            name,
-            new JobDefinition("job", null, Map.of(), "/", Map.of()),
-            new JobSettings(2, 1000, 1, Map.of()),
-            true,
-            origin,
-            null,
-            null,
-            droppedNames);
+                name,
+                new JobDefinition("job", null, Map.of(), "/", Map.of()),
+                new JobSettings(2, 1000, 1, Map.of()),
+                true,
+                origin)
+            .withDroppedNames(droppedNames);
     assertThat(
             client.sendRequest(
                 control -> control.submitJob(submission).thenApply(_ -> true), TIMEOUT))

@@ -12,6 +12,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 final class DroppedNamesTest {
   private static final Map<String, String> EXTENDED =
       Map.of("second-input", "second", "second-function", "true");
+  private static final List<String> OPTIONAL_FLAGS =
+      List.of("second-input", "second-function", "second-state");
   private static final Duration DELAY = Duration.ofSeconds(20);
 
   private final CountingCluster run = new CountingCluster(0);
@@ -88,6 +91,33 @@ final class DroppedNamesTest {
         });
   }
 
+  @Test
+  void refusesDropWithoutOtherChangeUnlessItIsApplied() {
+    runExtendedJob(
+        () -> {
+          assertThatThrownBy(() -> upgradeJob(EXTENDED, "total")).hasMessageContaining("still has");
+          assertThatThrownBy(() -> resumeJob(createSubmission(EXTENDED, 1, "counter/count")))
+              .hasMessageContaining("already running");
+
+          upgradeJob(Map.of(), "total", "second");
+          run.sleepFor(DELAY);
+          long epoch = run.readRecord().epoch();
+          resumeJob(createSubmission(Map.of(), 1, "total", "second"));
+          assertThat(run.readRecord().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
+  void refusesSubmissionThatOmitsFlag() {
+    runExtendedJob(
+        () -> {
+          JobSubmission omission =
+              createSubmission(Map.of(), 1).withDroppedNames(List.of("total", "second"));
+          assertThatThrownBy(() -> run.sendRequest(control -> control.upgradeJob(omission)))
+              .hasMessageContaining("which the submission omits");
+        });
+  }
+
   private void runExtendedJob(Runnable script) {
     run.sourcesByName.put("second", second);
     run.runScript(
@@ -122,6 +152,8 @@ final class DroppedNamesTest {
             new JobSettings(minWorkerCount, 1000, minWorkerCount, Map.of()),
             true,
             null)
-        .withDroppedNames(List.of(droppedNames));
+        .withDroppedNames(
+            Stream.concat(Stream.of(droppedNames), OPTIONAL_FLAGS.stream().map("flag:"::concat))
+                .toList());
   }
 }

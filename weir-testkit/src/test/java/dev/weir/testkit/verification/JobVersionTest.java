@@ -780,10 +780,10 @@ final class JobVersionTest {
           submitJob(addUpsertVersion("totals", true));
           int textKeys = addUpsertVersion("totals", false);
           assertThatThrownBy(() -> upgradeJob(textKeys)).hasMessageContaining("other partitions");
-          upgradeJob(addUpsertVersion("text-totals", false));
+          upgradeJob(addUpsertVersion("text-totals", false), "stream:text-totals");
           addPartition(source);
           assertThatThrownBy(() -> upgradeJob(textKeys)).hasMessageContaining("other partitions");
-          upgradeJob(addUpsertVersion("totals", true));
+          upgradeJob(addUpsertVersion("totals", true), "stream:totals");
           addPartition(source);
           assertTotals("totals", 1, 3);
         });
@@ -1012,8 +1012,9 @@ final class JobVersionTest {
     loop.sleepFor(TIMEOUT.toNanos());
   }
 
-  private void upgradeJob(int version) {
-    JobSubmission submission = createSubmission(JOB_NAME, version, Map.of(), null);
+  private void upgradeJob(int version, String... droppedNames) {
+    JobSubmission submission =
+        createSubmission(JOB_NAME, version, Map.of(), null).withDroppedNames(List.of(droppedNames));
     assertThat(
             client.sendRequest(
                 control -> control.upgradeJob(submission).thenApply(_ -> true), TIMEOUT))

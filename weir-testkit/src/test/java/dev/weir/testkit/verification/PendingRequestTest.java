@@ -136,7 +136,8 @@ final class PendingRequestTest {
                   null,
                   previous.stored().digest(),
                   null,
-                  List.of());
+                  List.of(),
+                  false);
           CompletableFuture<Void> request;
           if (isResume) {
             run.sendRequest(control -> control.rescaleJob(JOB_NAME, 3));

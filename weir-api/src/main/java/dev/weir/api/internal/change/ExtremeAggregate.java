@@ -2,6 +2,7 @@ package dev.weir.api.internal.change;
 
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.OperatorSettings;
 import dev.weir.api.state.KeyEncoding;
 import dev.weir.api.state.MapState;
 import dev.weir.api.state.OrderedState;
@@ -23,6 +24,8 @@ public record ExtremeAggregate<V, T>(
 
   @Override
   public Accumulator<T, T> createAccumulator(StateRegistry registry) {
+    OperatorSettings.declareSetting(
+        registry, "aggregate " + name, isMaximum ? "maximum" : "minimum");
     MapState<T, Long> counts = registry.declareMapState("counts:" + name, type, Long.class);
     OrderedState<T, Boolean> inputs =
         registry.declareOrderedState(

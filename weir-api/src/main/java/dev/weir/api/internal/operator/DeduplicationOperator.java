@@ -4,6 +4,7 @@ import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.OperatorSettings;
 import dev.weir.api.internal.Pane;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
@@ -23,6 +24,7 @@ public final class DeduplicationOperator<K, T>
 
   public DeduplicationOperator(StateRegistry registry, Codec<T> codec, long retentionMillis) {
     this.retentionMillis = retentionMillis;
+    OperatorSettings.declareSetting(registry, "retention", retentionMillis + "ms");
     candidates = new RecordBuffer<>(registry, "records", "deduplicate", codec);
     suppressedTimeState = registry.declareValueState("suppressed-time", Codecs.LONG);
   }

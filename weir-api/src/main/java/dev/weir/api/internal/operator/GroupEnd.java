@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param startSelector null if keys never expire
  */
 public record GroupEnd<K>(@Nullable ToLongFunction<? super K> startSelector, long durationMillis) {
+  /** Part of the value schema of a state whose keys expire. */
+  public static final String BOUNDED_SCHEMA_PREFIX = "group[duration=";
+
   public boolean isBounded() {
     return startSelector != null;
   }
@@ -30,7 +33,7 @@ public record GroupEnd<K>(@Nullable ToLongFunction<? super K> startSelector, lon
 
   /** Returns the part of a state's schema that refuses an upgrade to another end. */
   String getSchema() {
-    return isBounded() ? "group[duration=" + durationMillis + "ms]" : "group[unbounded]";
+    return isBounded() ? BOUNDED_SCHEMA_PREFIX + durationMillis + "ms]" : "group[unbounded]";
   }
 
   <T> Codec<T> wrapCodec(Codec<T> valueCodec) {

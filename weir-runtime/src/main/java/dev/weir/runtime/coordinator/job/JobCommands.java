@@ -18,6 +18,7 @@ import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.restore.DroppedNames;
 import dev.weir.state.storage.ContentObjects;
 import java.util.List;
 import java.util.Objects;
@@ -95,7 +96,8 @@ public final class JobCommands {
     JobState state = record.goal().state();
     if (controller.isActive()
         && (state.isActive() || state == JobState.FINISHED)
-        && isApplied(record, configuration)) return record.withRequest(tag.id(), Outcome.APPLIED);
+        && isApplied(record, configuration, submission))
+      return record.withRequest(tag.id(), Outcome.APPLIED);
     checkNotWithdrawn(record.spec());
     if (controller.isActive() || record.spec().isPending(Action.SUBMIT)) {
       throw createRefusal(
@@ -111,7 +113,12 @@ public final class JobCommands {
     return replaceSpec(
         record,
         Action.SUBMIT,
-        new Target(configuration, allowsNewParameters, startPoint, submission.droppedNames()));
+        new Target(
+            configuration,
+            allowsNewParameters,
+            startPoint,
+            submission.droppedNames(),
+            submission.areFunctionsUnchanged()));
   }
 
   public CompletableFuture<Long> upgradeJob(JobSubmission submission) {
@@ -125,12 +132,17 @@ public final class JobCommands {
             throw createRefusal(Upgrade.NOT_RUNNING_MESSAGE);
           checkNothingPending(record.spec());
           checkBaseDigest(record, configuration, submission);
-          return isApplied(record, configuration)
+          return isApplied(record, configuration, submission)
               ? record.withRequest(tag.id(), Outcome.APPLIED)
               : replaceSpec(
                   record,
                   Action.UPGRADE,
-                  new Target(configuration, true, null, submission.droppedNames()));
+                  new Target(
+                      configuration,
+                      true,
+                      null,
+                      submission.droppedNames(),
+                      submission.areFunctionsUnchanged()));
         });
   }
 
@@ -300,8 +312,25 @@ public final class JobCommands {
                   }));
   }
 
-  private static boolean isApplied(JobRecord record, Configuration configuration) {
-    return !record.spec().isPending() && configuration.equals(record.configuration());
+  /** A command that drops what the job still has must be checked, and is then refused. */
+  private boolean isApplied(
+      JobRecord record, Configuration configuration, JobSubmission submission) {
+    if (record.spec().isPending() || !isSameConfiguration(configuration, record.configuration()))
+      return false;
+    DroppedNames dropped = new DroppedNames(submission.droppedNames());
+    return !dropped.mayDropState()
+        || job.manifests()
+            .findManifest(record.checkpoints().saved())
+            .filter(manifest -> !dropped.namesStateOf(manifest))
+            .isPresent();
+  }
+
+  /** A job of an earlier release has declared no memory, and a submission always does. */
+  private static boolean isSameConfiguration(
+      Configuration submitted, @Nullable Configuration current) {
+    return current != null
+        && submitted.equals(
+            new Configuration(current.definitionObject(), current.settings().withMemoryDeclared()));
   }
 
   private static boolean isTargetPending(
@@ -313,6 +342,7 @@ public final class JobCommands {
     return target != null
         && target.configuration().equals(configuration)
         && Set.copyOf(target.droppedNames()).equals(Set.copyOf(submission.droppedNames()))
+        && target.areFunctionsUnchanged() == submission.areFunctionsUnchanged()
         && Optional.ofNullable(target.startPoint())
             .map(StartPoint::toOrigin)
             .equals(Optional.ofNullable(startPoint).map(StartPoint::toOrigin));
@@ -323,7 +353,8 @@ public final class JobCommands {
       JobRecord record, Configuration configuration, JobSubmission submission) {
     Configuration current = record.configuration();
     String baseDigest = submission.baseDigest();
-    if (baseDigest == null || current == null || current.equals(configuration)) return;
+    if (baseDigest == null || current == null || isSameConfiguration(configuration, current))
+      return;
     if (!baseDigest.equals(computeDigest(current)))
       throw createRefusal(JobSubmission.CONFLICT_MESSAGE);
   }
@@ -361,6 +392,7 @@ public final class JobCommands {
                 null,
                 null,
                 stored,
-                List.of()));
+                List.of(),
+                false));
   }
 }
