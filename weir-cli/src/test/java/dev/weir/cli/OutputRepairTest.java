@@ -109,7 +109,7 @@ class OutputRepairTest {
     JobShape shape =
         new JobShape(
             "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null, "",
-            List.of());
+            List.of(), null);
     return new CheckpointManifest("job", 1, checkpointId, shape, sources, List.of(), List.of(part));
   }
 }

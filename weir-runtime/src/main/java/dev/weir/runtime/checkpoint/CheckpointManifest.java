@@ -247,4 +247,26 @@ public record CheckpointManifest(
         erasure == null ? List.of() : List.of(erasure),
         isInputFinished());
   }
+
+  /** Returns the {@link JobShape#offsetBase} for an input whose offsets may start again. */
+  public long computeNextOffsetBase() {
+    return shape.getOffsetBase()
+        + sources.stream()
+            .flatMap(source -> source.listPositions().stream())
+            .mapToLong(PartitionPosition::offset)
+            .max()
+            .orElse(0);
+  }
+
+  /** Returns this state at {@code mirrorSources}, which continue its sources with other offsets. */
+  public CheckpointManifest withMirrorSources(List<SourceSnapshot> mirrorSources) {
+    return new CheckpointManifest(
+        jobId,
+        checkpoint,
+        checkpointId,
+        shape.withOffsetBase(computeNextOffsetBase()),
+        mirrorSources,
+        operators,
+        List.of());
+  }
 }

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *     null if that is unknown, as before manifest version 9
  * @param discardedNames the sources and functions of the savepoint or import from which the job has
  *     started that it has dropped before its first checkpoint; from manifest version 9
+ * @param offsetBase is added to offsets that order equal times, so that the records of a replaced
+ *     or mirrored input follow the saved ones; null for 0
  */
 public record JobShape(
     String jobType,
@@ -45,7 +47,8 @@ public record JobShape(
     @Nullable Map<String, Boolean> clockJumpDecisions,
     @Nullable OutputShape output,
     @Nullable String jarObject,
-    List<String> discardedNames) {
+    List<String> discardedNames,
+    @Nullable Long offsetBase) {
   public JobShape {
     discardedNames = Objects.requireNonNullElse(discardedNames, List.of());
   }
@@ -79,11 +82,19 @@ public record JobShape(
   }
 
   public JobShape withShardCounts(Map<String, Integer> newShardCounts) {
-    return copyShape(operators, newShardCounts, output);
+    return copyShape(operators, newShardCounts, output, offsetBase);
+  }
+
+  public long getOffsetBase() {
+    return offsetBase == null ? 0 : offsetBase;
+  }
+
+  JobShape withOffsetBase(long newOffsetBase) {
+    return copyShape(operators, shardCounts, output, newOffsetBase);
   }
 
   public JobShape withOutput(OutputShape newOutput) {
-    return copyShape(operators, shardCounts, newOutput);
+    return copyShape(operators, shardCounts, newOutput, offsetBase);
   }
 
   /** Returns this shape with a time map whose entries up to {@code time} have expired. */
@@ -102,13 +113,14 @@ public record JobShape(
     states.put(stateName, state);
     Map<String, OperatorShape> newOperators = new TreeMap<>(operators);
     newOperators.put(functionName, function.withStates(states));
-    return copyShape(newOperators, shardCounts, output);
+    return copyShape(newOperators, shardCounts, output, offsetBase);
   }
 
   private JobShape copyShape(
       Map<String, OperatorShape> newOperators,
       Map<String, Integer> newShardCounts,
-      @Nullable OutputShape newOutput) {
+      @Nullable OutputShape newOutput,
+      @Nullable Long newOffsetBase) {
     return new JobShape(
         jobType,
         parameters,
@@ -122,7 +134,8 @@ public record JobShape(
         clockJumpDecisions,
         newOutput,
         jarObject,
-        discardedNames);
+        discardedNames,
+        newOffsetBase);
   }
 
   /**

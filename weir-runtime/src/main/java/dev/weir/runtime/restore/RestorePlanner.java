@@ -241,8 +241,15 @@ public final class RestorePlanner {
             new TreeMap<>(spec.clockJumpDecisions()),
             output,
             version.jarObject(),
-            listDiscardedNames());
+            listDiscardedNames(),
+            computeOffsetBase());
     return new RestorePlan(shape, upgrade.listSources(), operators);
+  }
+
+  private @Nullable Long computeOffsetBase() {
+    if (saved == null) return null;
+    if (spec.isInputReplaced()) return saved.computeNextOffsetBase();
+    return saved.shape().offsetBase();
   }
 
   private List<String> listDiscardedNames() {

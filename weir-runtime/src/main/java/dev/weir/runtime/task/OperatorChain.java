@@ -91,6 +91,10 @@ public final class OperatorChain {
         : "";
   }
 
+  long getOffsetBase() {
+    return environment.shape().getOffsetBase();
+  }
+
   boolean shufflesUpserts() {
     return shufflesUpserts;
   }

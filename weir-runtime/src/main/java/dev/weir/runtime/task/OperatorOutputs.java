@@ -23,6 +23,7 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
   boolean isInPrefetch;
   private final Node node;
   private final String sourceName;
+  private final long offsetBase;
   private final OutputTag<?>[] tags;
   private final List<Operator<Object>> tagConsumers = new ArrayList<>();
 
@@ -31,6 +32,7 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
     latch = chain.getLatch();
     meter = chain.getMeter();
     sourceName = chain.findSourceName();
+    offsetBase = chain.getOffsetBase();
     node = chain.getNodes().get(nodeIndex);
     tags = chain.listConsumedTags(nodeIndex).toArray(OutputTag<?>[]::new);
     Port mainPort = new Port(nodeIndex, null);
@@ -105,6 +107,11 @@ public class OperatorOutputs<R> implements RecordContext<R>, OperatorRuntime<R> 
   @Override
   public final String getSourceName() {
     return sourceName;
+  }
+
+  @Override
+  public final long getOffsetBase() {
+    return offsetBase;
   }
 
   @Override

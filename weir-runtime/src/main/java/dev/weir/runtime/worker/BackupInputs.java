@@ -105,7 +105,7 @@ record BackupInputs(Platform platform, JobCatalog catalog) {
         partitions.add(partition.withPosition(positions.get(partitions.size())));
       sources.add(new SourceSnapshot(source.name(), partitions, source.isTable()));
     }
-    return manifest.withState(sources, manifest.operators());
+    return manifest.withMirrorSources(sources);
   }
 
   /** In a mirror of the input, an offset may be that of another record. */

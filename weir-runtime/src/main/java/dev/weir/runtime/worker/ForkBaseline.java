@@ -64,7 +64,8 @@ final class ForkBaseline {
                 : restorePoint.shape().clockJumpDecisions(),
             null,
             shape.jarObject(),
-            restorePoint.shape().discardedNames()),
+            restorePoint.shape().discardedNames(),
+            restorePoint.shape().offsetBase()),
         sources,
         origin.isInputReplaced() ? operators : restoreWatermarks(operators, parent),
         List.of());

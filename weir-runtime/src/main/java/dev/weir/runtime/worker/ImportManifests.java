@@ -175,7 +175,8 @@ public final class ImportManifests {
         exported == null ? Map.of() : exported.shape().clockJumpDecisions(),
         /* output= */ null,
         version.jarObject(),
-        List.of());
+        List.of(),
+        /* offsetBase= */ null);
   }
 
   /**

@@ -28,7 +28,7 @@ final class CheckpointLogTest {
     JobShape shape =
         new JobShape(
             "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, output, "",
-            List.of());
+            List.of(), null);
     CheckpointLog log = CheckpointLog.EMPTY;
     for (int checkpoint = 1; checkpoint <= 5000; checkpoint++) {
       String id = new UUID(checkpoint, checkpoint).toString();

@@ -27,7 +27,7 @@ final class PendingKeysTest {
     JobShape shape =
         new JobShape(
             "type", Map.of(), null, null, Map.of(), "", Map.of(), null, Map.of(), null, null, "",
-            List.of());
+            List.of(), null);
     CheckpointManifest manifest =
         new CheckpointManifest("job", 5, null, shape, List.of(), List.of(operator), List.of());
     CheckpointRef ref = manifest.createRef("data/manifest", 0);

@@ -93,6 +93,7 @@ final class SingleKeyDriver {
             switch (method.getName()) {
               case "getKey" -> 0L;
               case "getOffset" -> -1L;
+              case "getOffsetBase" -> 0L;
               case "getPartition" -> -1;
               case "getSourceName" -> "";
               case "getRecordWatermark" -> watermark;

@@ -21,6 +21,11 @@ public interface OperatorRuntime<R> {
   String getSourceName();
 
   /**
+   * Returns what to add to an offset, so that it follows the offsets of the job's earlier inputs.
+   */
+  long getOffsetBase();
+
+  /**
    * Emits a record that derives from several input records, so that it must not inherit the
    * position of the one that happened to arrive last. It has no partition and no offset.
    *

@@ -85,12 +85,12 @@ public final class RecordBatch {
     bytes.reserveBytes(endOffset - Integer.BYTES);
     BufferKey key = BufferKey.createFirst(time);
     if (ordersTies) {
-      String source = OperatorRuntime.fromContext(context).getSourceName();
+      OperatorRuntime<?> runtime = OperatorRuntime.fromContext(context);
+      String source = runtime.getSourceName();
+      long offset = context.getOffset() < 0 ? 0 : runtime.getOffsetBase() + context.getOffset() + 1;
       boolean hasFixedOrder = !source.isEmpty() && context.getOffset() >= 0;
       long hash = hasFixedOrder ? 0 : hashBytes(bytes.getArray(), endOffset);
-      key =
-          new BufferKey(
-              time, source, context.getPartition() + 1L, context.getOffset() + 1, hash, 0);
+      key = new BufferKey(time, source, context.getPartition() + 1L, offset, hash, 0);
     }
     BufferKey.ENCODING.writeKey(key, bytes);
     bytes.writeSignedVarLong(time - context.getRecordWatermark());
