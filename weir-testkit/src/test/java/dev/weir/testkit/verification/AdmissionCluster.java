@@ -43,7 +43,7 @@ final class AdmissionCluster {
   void runScript(Function<JobArguments, Pipeline> job, Runnable script) {
     try (cluster) {
       cluster.startNodes((_, arguments) -> job.apply(arguments));
-      loop.runScenario(script::run);
+      loop.runScenario(script);
     }
   }
 
@@ -67,7 +67,7 @@ final class AdmissionCluster {
   }
 
   <T> T sendRequest(Function<ClusterControl, CompletableFuture<T>> request) {
-    return client.sendRequest(request::apply, REQUEST_TIMEOUT).orElseThrow();
+    return client.sendRequest(request, REQUEST_TIMEOUT).orElseThrow();
   }
 
   void submitJob(JobSubmission submission) {
