@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -89,6 +90,33 @@ final class StaleFactTest {
         });
     assertThat(CountingCluster.readRows(run.output, "rows"))
         .allSatisfy(row -> assertThat(row.get(1)).isEqualTo(row.get(0)));
+  }
+
+  @Test
+  void replaysOtherPartitionsWhileOneIsUnreachable() {
+    freeze = Freeze.READER_IS_FETCHING;
+    run.source = interceptSource();
+    run.graph =
+        pipeline ->
+            pipeline
+                .readSource(
+                    "input", run.source, EventTime.fromClock(time -> 1000 * time, Duration.ZERO))
+                .mapRecords(CopyingCluster.Row::new)
+                .writeAppends("rows", CopyingCluster.Row.class);
+    run.runScript(
+        () -> {
+          addPartition(0);
+          addPartition(0);
+          run.submitJob(2);
+          run.sleepFor(FREEZE_START);
+          isFrozen = true;
+          isProducerWaiting = true;
+          List.of("worker0", "worker1").forEach(node -> run.cluster.restartNode(node, FREEZE_TIME));
+          run.waitForStatus(
+              _ ->
+                  run.output.getPublications().getLast().commit().offsets().get("0")
+                      == RECORD_COUNT);
+        });
   }
 
   /** The partition gets one record each second, whose time is its index. */

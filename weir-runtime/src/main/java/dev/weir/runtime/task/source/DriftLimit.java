@@ -34,6 +34,11 @@ record DriftLimit(long maxDriftMillis, long restoredWatermark, long replayDriftM
             leadMillis + replayDriftMillis + advanceMillis / ADVANCE_PER_EXTRA_DRIFT);
   }
 
+  /** Returns the job's limit alone. */
+  DriftLimit withoutReplayLimit() {
+    return new DriftLimit(maxDriftMillis, Long.MIN_VALUE, replayDriftMillis);
+  }
+
   /** Returns the advance from {@code paceWatermark} after which other tasks must be told. */
   long computeReportStep(long paceWatermark, boolean isReplaying) {
     return (isReplaying ? computeReplayLimit(restoredWatermark, paceWatermark) : maxDriftMillis)

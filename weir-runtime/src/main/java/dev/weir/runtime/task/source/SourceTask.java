@@ -43,6 +43,8 @@ public final class SourceTask<T> extends Task {
   /** How far partitions may differ at the start and at the end of a replay. */
   private static final Duration REPLAY_TOLERANCE = Duration.ofSeconds(1);
 
+  private static final Duration PACE_STALL_TIMEOUT = Duration.ofSeconds(10);
+
   private final Source<T> source;
   private final boolean isTable;
   private final OperatorOutputs<T> outputs;
@@ -65,6 +67,8 @@ public final class SourceTask<T> extends Task {
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
+  private @Nullable Pace lastPace;
+  private long paceChangeNanos;
   private Pace sentPace = Pace.NO_BACKLOG;
 
   public SourceTask(
@@ -243,19 +247,29 @@ public final class SourceTask<T> extends Task {
 
   private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
     Pace pace = paceSupplier.get().computeMinimum(computePace());
+    DriftLimit limit = selectDriftLimit(pace);
     boolean hasProgress = false;
     for (int visitCount = 0; visitCount < cursors.size() && !hasProgress; visitCount++) {
       int index = nextCursorIndex;
       PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if (cursor.isReadable()
-          && computeReadCount(cursor) > 0
-          && !cursor.isTooFarAhead(pace, driftLimit))
+      if (cursor.isReadable() && computeReadCount(cursor) > 0 && !cursor.isTooFarAhead(pace, limit))
         hasProgress = readPartition(openReader, index);
     }
     publishPace();
     if (!hasReachedReplayTarget) checkReplayTarget();
     return hasProgress;
+  }
+
+  /** The replay limit shares out capacity, which a partition without a leader does not use. */
+  private DriftLimit selectDriftLimit(Pace pace) {
+    if (!pace.equals(lastPace)) {
+      lastPace = pace;
+      paceChangeNanos = getNanos();
+    }
+    return getNanos() - paceChangeNanos > PACE_STALL_TIMEOUT.toNanos()
+        ? driftLimit.withoutReplayLimit()
+        : driftLimit;
   }
 
   private void checkReplayTarget() {
