@@ -5,7 +5,6 @@ import dev.weir.api.source.RecordConsumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
@@ -201,10 +200,7 @@ final class BatchChunk implements RecordChunk {
     baseOffset = BatchHeader.getBaseOffset(batches, index);
     batchNextOffset = BatchHeader.getNextOffset(batches, index);
     batchId = BatchId.readHeader(batches, index, headerAborts);
-    CRC32C crc = new CRC32C();
-    int crcStartIndex = index + BatchHeader.ATTRIBUTES_INDEX;
-    crc.update(batches.array(), crcStartIndex, endIndex - crcStartIndex);
-    if ((int) crc.getValue() != BatchHeader.getCrc(batches, index)) {
+    if (!BatchHeader.hasValidCrc(batches, index)) {
       throw createCorrupt(position, "its CRC does not match");
     }
     int recordCount = BatchHeader.getRecordCount(batches, index);

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 
 /** Reads the header fields of the Kafka record batch (format 2) that starts at {@code index}. */
 final class BatchHeader {
@@ -62,6 +63,13 @@ final class BatchHeader {
 
   static boolean isTransactional(ByteBuffer buffer, int index) {
     return (buffer.getShort(index + ATTRIBUTES_INDEX) & TRANSACTIONAL_FLAG) != 0;
+  }
+
+  static boolean hasValidCrc(ByteBuffer buffer, int index) {
+    CRC32C crc = new CRC32C();
+    crc.update(
+        buffer.slice(index + ATTRIBUTES_INDEX, getBatchBytes(buffer, index) - ATTRIBUTES_INDEX));
+    return (int) crc.getValue() == getCrc(buffer, index);
   }
 
   static boolean isControl(ByteBuffer buffer, int index) {

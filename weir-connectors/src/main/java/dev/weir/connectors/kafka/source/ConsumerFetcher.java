@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -59,6 +60,9 @@ final class ConsumerFetcher extends Fetcher {
 
   /** The consumer hides outages, so the leader of a partition this long idle is probed. */
   private static final long PROBE_INTERVAL_MILLIS = 2_000;
+
+  /** Each return to a follower that is still silent costs a {@link StallDetector} timeout. */
+  private static final long FOLLOWER_RETRY_MILLIS = 600_000;
 
   /** What the consumer keeps of a paused partition: a response, and a decompression stream. */
   private static final int PAUSED_PARTITION_BYTES = 2 << 20;
@@ -118,6 +122,13 @@ final class ConsumerFetcher extends Fetcher {
   private final Set<String> consumerServers = new HashSet<>();
 
   private @Nullable ClientCredentials consumerCredentials;
+
+  /** Whether the consumer has a rack, so that leaders may redirect it to followers. */
+  private boolean usesFollowers;
+
+  /** When followers may be used again, or null if none has failed. */
+  private @Nullable Long followerRetryMillis;
+
   private volatile KafkaConsumer<byte[], byte[]> consumer;
 
   ConsumerFetcher(
@@ -200,6 +211,11 @@ final class ConsumerFetcher extends Fetcher {
         isVerified = true;
       }
       queueHeldRecords();
+      if (followerRetryMillis != null
+          && MonotonicTime.INSTANCE.milliseconds() >= followerRetryMillis) {
+        followerRetryMillis = null;
+        replaceConsumer();
+      }
       probeIdlePartitions();
       pollConsumer();
     } catch (IOException exception) {
@@ -245,6 +261,8 @@ final class ConsumerFetcher extends Fetcher {
     properties.put("client.id", properties.get("client.id") + "-" + System.identityHashCode(this));
     // The other protocol only changes how a group is managed, and no group is used.
     properties.put("group.protocol", "classic");
+    if (followerRetryMillis != null) properties.remove(ConsumerConfig.CLIENT_RACK_CONFIG);
+    usesFollowers = properties.containsKey(ConsumerConfig.CLIENT_RACK_CONFIG);
     ClientCredentials credentials = new ClientCredentials(properties);
     KafkaConsumer<byte[], byte[]> created =
         new KafkaConsumer<>(properties, new ListeningDeserializer(), valueDeserializer);
@@ -304,7 +322,11 @@ final class ConsumerFetcher extends Fetcher {
       // A queue has room again, the poll is overdue, or the fetcher is closing.
     } catch (KafkaException exception) {
       inspector.describeTopic(listUnfinishedPositions()); // A recreated topic is the real cause.
-      throw translateFailure(exception);
+      JobHaltedException halt = translateFailure(exception);
+      if (!usesFollowers) throw halt;
+      // Only a leader's log may halt the job.
+      avoidFollowers();
+      replaceConsumer();
     } catch (IllegalStateException exception) { // The consumer's answer to an unusual error code.
       LOG.warn("Replacing the consumer of {}: {}", location, exception.getMessage());
       replaceConsumer();
@@ -431,6 +453,7 @@ final class ConsumerFetcher extends Fetcher {
         }
         LOG.warn(
             "Replacing the consumer of {}, which does not return the available records", location);
+        avoidFollowers();
         replaceConsumer();
         return;
       }
@@ -459,6 +482,11 @@ final class ConsumerFetcher extends Fetcher {
   private void recordActivity(PartitionQueue queue) {
     activityMillisByQueue.put(queue, MonotonicTime.INSTANCE.milliseconds());
     stallDetector.resetPartition(queue.getFetchPosition().getPartition());
+  }
+
+  private void avoidFollowers() {
+    if (usesFollowers)
+      followerRetryMillis = MonotonicTime.INSTANCE.milliseconds() + FOLLOWER_RETRY_MILLIS;
   }
 
   private void replaceConsumer() throws IOException {

@@ -116,10 +116,13 @@ final class DirectFetcher extends Fetcher {
       if (remainingMillis <= 0) returnToLeader(partition);
       else wakeMillis = Math.min(wakeMillis, nowMillis + remainingMillis);
     }
-    for (BrokerFetchState broker : brokersByNode.values()) {
+    // A partition that leaves its follower may add its leader to the map.
+    for (BrokerFetchState broker : List.copyOf(brokersByNode.values())) {
       if (broker.pollOverdue(nowMillis)) { // The metadata may name a new leader.
         suspendRequestedPartitions(broker, "broker " + broker.node.id() + " does not answer");
       }
+    }
+    for (BrokerFetchState broker : brokersByNode.values()) {
       long throttleMillis = client.getThrottleMillis(broker.node);
       wakeMillis =
           Math.min(

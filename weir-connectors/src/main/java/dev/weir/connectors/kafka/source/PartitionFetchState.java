@@ -90,9 +90,16 @@ final class PartitionFetchState {
     if (range.lengthBytes() == 0) {
       return false;
     }
+    long nextOffset = position.getOffset();
     for (int index = bytes.position();
         index < bytes.position() + range.lengthBytes();
         index += BatchHeader.getBatchBytes(bytes, index)) {
+      // The task would halt the job, although the leader may have an intact copy.
+      if (selector.isOnFollower()
+          && (BatchHeader.getBaseOffset(bytes, index) > nextOffset
+              || !BatchHeader.hasValidCrc(bytes, index)))
+        throw new IOException("the follower's batch at offset=%d is damaged".formatted(nextOffset));
+      nextOffset = BatchHeader.getNextOffset(bytes, index);
       memory.codecs.loadCodec(topicName, BatchHeader.getCompressionId(bytes, index));
     }
     lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();

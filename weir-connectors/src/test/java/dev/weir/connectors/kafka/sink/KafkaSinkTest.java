@@ -47,6 +47,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -550,6 +551,29 @@ class KafkaSinkTest {
       assertThat(resumed.createSink().readLastCommit()).contains(TestOutput.createCommit(1));
       resumed.publishInNewSession(2);
     }
+    output.assertPublished(1, 2);
+  }
+
+  @Test
+  void waitsWhileTheLastMarkerIsAboveTheHighWatermark() throws IOException {
+    TestOutput output = createPreparedOutput("direct");
+    output.publishInNewSession(1);
+    proxy.setResponseEditor(
+        response -> {
+          if (!(response instanceof ListOffsetsResponse offsets)) return;
+          offsets.topics().stream()
+              .filter(topic -> topic.name().equals(output.prefix + ".rows"))
+              .flatMap(topic -> topic.partitions().stream())
+              .forEach(partition -> partition.setOffset(Math.max(0, partition.offset() - 1)));
+        });
+    try {
+      assertThatThrownBy(() -> output.openSession(1))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("too few in-sync replicas");
+    } finally {
+      proxy.setResponseEditor(null);
+    }
+    output.publishInNewSession(2);
     output.assertPublished(1, 2);
   }
 }

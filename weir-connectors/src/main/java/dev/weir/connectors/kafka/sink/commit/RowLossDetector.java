@@ -291,6 +291,7 @@ public final class RowLossDetector {
       TopicPartition partition, RowPosition expected, ListOffsetsPartitionResponse end)
       throws IOException {
     if (end.offset() < expected.endOffset()) {
+      checkReplicated(partition, expected, end);
       return Optional.of(describeLoss(partition, end.offset(), expected.endOffset()));
     }
     if (expected.leaderEpoch() < 0
@@ -320,6 +321,21 @@ public final class RowLossDetector {
                 expected.leaderEpoch(),
                 checkpoint,
                 actualEpoch));
+  }
+
+  /** Throws if only the high watermark is behind, as while a marker waits for failed followers. */
+  private void checkReplicated(
+      TopicPartition partition, RowPosition expected, ListOffsetsPartitionResponse end)
+      throws IOException {
+    if (end.leaderEpoch() < 0) return;
+    long logEndOffset =
+        getValue(identityReader.readEpochEnds(Map.of(partition, end.leaderEpoch())), partition)
+            .endOffset();
+    if (logEndOffset >= expected.endOffset()) {
+      throw new IOException(
+          "Kafka partition %s has too few in-sync replicas for its records from offset=%d on"
+              .formatted(partition, end.offset()));
+    }
   }
 
   /** Kafka never removes a partition, so its absence shows a recreation even without a topic id. */
