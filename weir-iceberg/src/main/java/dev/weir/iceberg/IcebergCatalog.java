@@ -23,6 +23,7 @@ import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,9 @@ public final class IcebergCatalog implements AutoCloseable {
   private final Namespace namespace;
   private final Catalog catalog;
 
+  /** Null for a JDBC catalog. */
+  private final @Nullable CatalogCredentials credentials;
+
   public IcebergCatalog(IcebergLocation location) throws IOException {
     this.location = location;
     namespace = Namespace.of(location.namespace().split("\\.", -1));
@@ -56,6 +60,7 @@ public final class IcebergCatalog implements AutoCloseable {
       properties.put(CatalogProperties.WAREHOUSE_LOCATION, location.warehouse());
     properties.put(CatalogProperties.FILE_IO_IMPL, WarehouseFileIo.class.getName());
     if (location.configFile() != null) properties.putAll(readConfigFile(location.configFile()));
+    credentials = isJdbc ? null : new CatalogCredentials(properties);
     catalog =
         isJdbc
             ? new JdbcCatalog(null, DurableClientPool::new, /* initializeCatalogTables= */ true)
@@ -144,11 +149,16 @@ public final class IcebergCatalog implements AutoCloseable {
   /** Loads a table's current metadata. */
   public Optional<Table> findTable(String name) {
     try {
-      return Optional.of(catalog.loadTable(TableIdentifier.of(namespace, name)));
+      return Optional.of(checkCredentials(catalog.loadTable(TableIdentifier.of(namespace, name))));
     } catch (NoSuchTableException | NoSuchNamespaceException absent) {
       LOG.debug("The table {}.{} does not exist", namespace, name, absent);
       return Optional.empty();
     }
+  }
+
+  private Table checkCredentials(Table table) {
+    if (credentials != null) credentials.checkVendedCredentials(table.io());
+    return table;
   }
 
   Table loadTable(String name) {
@@ -167,7 +177,8 @@ public final class IcebergCatalog implements AutoCloseable {
       LOG.debug("Another process has created the namespace {}", namespace, exception);
     }
     try {
-      return catalog.createTable(TableIdentifier.of(namespace, name), schema, spec, properties);
+      return checkCredentials(
+          catalog.createTable(TableIdentifier.of(namespace, name), schema, spec, properties));
     } catch (AlreadyExistsException _) {
       return loadTable(name);
     }

@@ -5,7 +5,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.ContentFile;
@@ -27,6 +31,13 @@ import org.jspecify.annotations.Nullable;
  * reported as failed, although a repeated request can fail because the first one succeeded.
  */
 final class TableCommits {
+  private static final int MANIFEST_THREAD_COUNT = 4;
+
+  /**
+   * The library ends its own pool at SIGTERM, before the engine has published for the last time.
+   */
+  static final ExecutorService MANIFEST_POOL = createManifestPool();
+
   private static final int MAX_TRY_COUNT = 10;
   private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(20);
 
@@ -46,6 +57,20 @@ final class TableCommits {
   }
 
   private TableCommits() {}
+
+  /** Idle threads end, so that they keep no job's class loader. */
+  private static ExecutorService createManifestPool() {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            MANIFEST_THREAD_COUNT,
+            MANIFEST_THREAD_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("weir-iceberg-", 0).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
 
   /** Plans from the metadata that {@code table} has loaded, and refreshes it after a conflict. */
   static void commitChange(Table table, Planner planner) throws IOException {
@@ -72,6 +97,8 @@ final class TableCommits {
     SnapshotUpdate<?> snapshot = addFiles(transaction, change.files());
     String checkpoint = change.checkpoint() == null ? null : change.checkpoint().toString();
     if (checkpoint != null) snapshot.set(TableLineage.CHECKPOINT_PROPERTY, checkpoint);
+    snapshot.scanManifestsWith(MANIFEST_POOL);
+    snapshot.writeManifestsWith(MANIFEST_POOL, MANIFEST_THREAD_COUNT);
     snapshot.commit();
     UpdateProperties properties = transaction.updateProperties();
     if (checkpoint != null) {

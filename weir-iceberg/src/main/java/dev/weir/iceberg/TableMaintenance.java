@@ -60,7 +60,8 @@ final class TableMaintenance {
           table -> {
             if (!name.equals(CommitTable.NAME)) TableCommits.markCurrentSnapshot(table);
             if (PropertyUtil.propertyAsBoolean(table.properties(), TableProperties.GC_ENABLED, true)
-                && !table.expireSnapshots().apply().isEmpty()) table.expireSnapshots().commit();
+                && !table.expireSnapshots().apply().isEmpty())
+              table.expireSnapshots().planWith(TableCommits.MANIFEST_POOL).commit();
           });
     }
   }

@@ -1,6 +1,7 @@
 package dev.weir.iceberg;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.PlainHttp;
 import dev.weir.connectors.file.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,10 +13,10 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.aws.s3.S3FileIO;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.StorageCredential;
+import org.apache.iceberg.io.SupportsBulkOperations;
 import org.apache.iceberg.io.SupportsStorageCredentials;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The files of tables on S3 or in a directory. The library's own choice by scheme, and its access
  * to local files, need Hadoop.
  */
-public final class WarehouseFileIo implements FileIO, SupportsStorageCredentials {
+public final class WarehouseFileIo implements SupportsBulkOperations, SupportsStorageCredentials {
   private static final long serialVersionUID = 1;
   private static final Pattern S3_LOCATION = Pattern.compile("s3[an]?://.*");
   private static final Pattern LOCAL_LOCATION = Pattern.compile("(?:file:(?://)?)?(/.*)");
-  private static final Pattern SECURE_ENDPOINT =
-      Pattern.compile("https://.*|http://(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?(/.*)?");
 
   private Map<String, String> properties = Map.of();
   private List<StorageCredential> credentials = List.of();
@@ -83,6 +82,12 @@ public final class WarehouseFileIo implements FileIO, SupportsStorageCredentials
     }
   }
 
+  /** Without this method the library would delete in its own pool; see {@link TableCommits}. */
+  @Override
+  public void deleteFiles(Iterable<String> locations) {
+    locations.forEach(this::deleteFile);
+  }
+
   /** Deletes all files below {@code directory}, whose location ends with a slash. */
   void deleteDirectory(String directory) throws IOException {
     if (isOnS3(directory)) getS3().deletePrefix(directory);
@@ -126,8 +131,7 @@ public final class WarehouseFileIo implements FileIO, SupportsStorageCredentials
     if (endpoint == null) endpoint = environment.get("AWS_ENDPOINT_URL_S3");
     if (endpoint == null) endpoint = environment.get("AWS_ENDPOINT_URL");
     if (endpoint == null) return merged;
-    if (!SECURE_ENDPOINT.matcher(endpoint).matches()
-        && !"true".equals(environment.get("WEIR_S3_ALLOW_HTTP"))) {
+    if (!PlainHttp.isProtected(endpoint) && !"true".equals(environment.get("WEIR_S3_ALLOW_HTTP"))) {
       throw new JobHaltedException(
           "The S3 endpoint of the Iceberg warehouse is not encrypted. Use https://, or set WEIR_S3_ALLOW_HTTP=true.");
     }

@@ -59,7 +59,9 @@ public final class KafkaClientConfig {
           "key.deserializer",
           "value.deserializer");
 
-  private static final Pattern URL_USER_INFO = Pattern.compile("(?<=://).+@");
+  /** A malformed URL may lack its scheme or slashes. */
+  private static final Pattern URL_USER_INFO = Pattern.compile("^(?:\\s*\\w*:?/+)?(.+@)");
+
   private static final int LOGIN_TIMEOUT_MILLIS = 10_000;
 
   private final String flagName;
@@ -190,7 +192,7 @@ public final class KafkaClientConfig {
       if (property.getKey().endsWith(".url") && userInfo.find()) {
         description =
             description
-                .replace(userInfo.group(), "[hidden]@")
+                .replace(userInfo.group(1), "[hidden]@")
                 .replaceFirst("(?s)(?<=is malformed).*", "");
       }
       if (property.getKey().matches(".*(password|secret|passphrase|jaas\\.config|\\.key)")

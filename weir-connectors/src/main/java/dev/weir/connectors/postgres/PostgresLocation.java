@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.internal.PostgresPasswords;
+import dev.weir.connectors.PlainHttp;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.HashMap;
@@ -32,7 +33,6 @@ record PostgresLocation(
   private static final int MAX_PORT = 65_535;
   private static final List<String> OPTION_NAMES =
       List.of("schema", "writers", "sslmode", "sslrootcert", "sslcert", "sslkey");
-  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|127(\\.\\d+){3}|\\[::1]");
   private static final Pattern URI =
       Pattern.compile(
           "postgresql://(?<user>[^:@/?]+)@(?<host>[\\w.-]+|\\[[\\p{XDigit}:.]+])(?::(?<port>\\d{1,5}))?"
@@ -59,7 +59,7 @@ record PostgresLocation(
       }
     }
     // The driver's default would send the password and the rows to an unverified server.
-    if (!LOOPBACK_HOST.matcher(uri.group("host")).matches()) {
+    if (!PlainHttp.LOOPBACK_HOST.matcher(uri.group("host")).matches()) {
       options.putIfAbsent("sslmode", "verify-full");
     }
     String schema = Objects.requireNonNullElse(options.remove("schema"), "public");

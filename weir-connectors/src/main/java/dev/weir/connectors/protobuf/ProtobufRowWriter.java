@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 
 /**
  * Writes rows in the schema of {@link ProtobufSchemas}, as generated code does: in the order of the
- * field numbers, and without default values of fields that are not nullable. One thread uses it.
+ * field numbers, and without default values of fields without explicit presence. One thread uses
+ * it.
  */
 public final class ProtobufRowWriter {
   private static final ExactValues CONVERTER = new ExactValues("Protobuf");
@@ -32,24 +33,27 @@ public final class ProtobufRowWriter {
   private final CodedOutputStream encoder = CodedOutputStream.newInstance(stream);
   private final FieldWriter[] fields;
 
-  /** {@code numbers} has the field number of each column. */
-  public ProtobufRowWriter(RowFormat<ColumnValues> format, List<Integer> numbers) {
+  /** {@code codes} has the field code of each column. */
+  public ProtobufRowWriter(RowFormat<ColumnValues> format, List<Integer> codes) {
     SortedMap<Integer, FieldWriter> fieldsByNumber = new TreeMap<>();
-    for (int index = 0; index < numbers.size(); index++) {
+    for (int index = 0; index < codes.size(); index++) {
       Column<ColumnValues> column = format.columns().get(index);
-      FieldWriter value = createValueWriter(column, numbers.get(index));
+      int number = codes.get(index) & ~ProtobufSchemas.EXPLICIT_PRESENCE_FLAG;
+      FieldWriter value = createValueWriter(column, number);
       Column.OfBoolean<ColumnValues> nullFlag = format.nullFlags().get(column.name());
       int valueIndex = ColumnValues.findIndex(column);
       boolean isText = column instanceof Column.OfString;
       fieldsByNumber.put(
-          numbers.get(index),
-          row -> {
-            boolean isAbsent =
-                nullFlag != null
-                    ? nullFlag.getter().test(row)
-                    : isText ? row.strings[valueIndex].isEmpty() : row.numbers[valueIndex] == 0;
-            if (!isAbsent) value.writeField(row);
-          });
+          number,
+          number != codes.get(index)
+              ? value
+              : row -> {
+                boolean isAbsent =
+                    nullFlag != null
+                        ? nullFlag.getter().test(row)
+                        : isText ? row.strings[valueIndex].isEmpty() : row.numbers[valueIndex] == 0;
+                if (!isAbsent) value.writeField(row);
+              });
     }
     fields = fieldsByNumber.values().toArray(FieldWriter[]::new);
   }

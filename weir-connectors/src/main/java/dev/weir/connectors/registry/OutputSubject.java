@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.apache.avro.Schema;
 
 /**
  * The subject of an output stream's values. All methods block, throw {@link IOException} in an
@@ -31,8 +32,6 @@ public record OutputSubject(
     OutputSchema<?> stream) {
   private static final String NAME_PATTERN = "[A-Za-z_]\\w*";
 
-  private static final int MAX_VERSION_COUNT = 100;
-
   /** The names are those of the REST API. */
   public enum SchemaType {
     AVRO,
@@ -43,7 +42,7 @@ public record OutputSubject(
     T callRegistry(RegistryClient client) throws IOException;
   }
 
-  /** Returns the schema of the stream's columns, if it can follow the subject's latest version. */
+  /** Returns the schema of the stream's columns, if it can follow the subject's versions. */
   public DerivedSchema deriveCompatibleSchema() throws IOException {
     return executeCall(
         client -> {
@@ -111,37 +110,34 @@ public record OutputSubject(
     String latestType = latest == null ? type.name() : latest.path("schemaType").asText("AVRO");
     if (!latestType.equals(type.name()))
       throw new SchemaRefusedException("the subject has the schema type " + latestType);
-    return switch (type) {
-      case AVRO ->
-          AvroSchemas.deriveSchema(
-              recordName,
-              stream.format(),
-              latest == null
-                  ? null
-                  : client
-                      .fetchAvroSchema(new SchemaId(readId(latest), null), subject)
-                      .orElse(null));
-      case PROTOBUF ->
-          ProtobufSchemas.deriveSchema(
-              recordName,
-              stream.format(),
-              latest == null ? List.of() : fetchDescriptors(client, latest));
-    };
+    List<SubjectVersion<Integer>> ids = latest == null ? List.of() : fetchIds(client, latest);
+    if (type == SchemaType.AVRO) {
+      List<SubjectVersion<Schema>> versions = new ArrayList<>();
+      for (SubjectVersion<Integer> id : ids) {
+        client
+            .fetchAvroSchema(new SchemaId(id.schema(), null), subject)
+            .ifPresent(schema -> versions.add(new SubjectVersion<>(id.number(), schema)));
+      }
+      return AvroSchemas.deriveSchema(recordName, stream.format(), versions);
+    }
+    List<SubjectVersion<FileDescriptorProto>> versions = new ArrayList<>();
+    for (SubjectVersion<Integer> id : ids)
+      versions.add(new SubjectVersion<>(id.number(), fetchDescriptor(client, id.schema())));
+    return ProtobufSchemas.deriveSchema(recordName, stream.format(), versions);
   }
 
-  /** Returns the latest versions of the subject that are not deleted, from {@code latest} back. */
-  private List<FileDescriptorProto> fetchDescriptors(RegistryClient client, JsonNode latest)
+  /** Returns the schema ids of the versions that are not deleted, from {@code latest} back. */
+  private List<SubjectVersion<Integer>> fetchIds(RegistryClient client, JsonNode latest)
       throws IOException {
-    List<FileDescriptorProto> descriptors = new ArrayList<>();
-    descriptors.add(fetchDescriptor(client, readId(latest)));
     int latestNumber = latest.path("version").asInt();
-    for (int number = latestNumber - 1;
-        number > Math.max(0, latestNumber - MAX_VERSION_COUNT);
-        number--) {
-      Optional<JsonNode> version = client.findDocument(getPath() + "/versions/" + number);
-      if (version.isPresent()) descriptors.add(fetchDescriptor(client, readId(version.get())));
+    List<SubjectVersion<Integer>> ids =
+        new ArrayList<>(List.of(new SubjectVersion<>(latestNumber, readId(latest))));
+    for (int number = latestNumber - 1; number > 0; number--) {
+      JsonNode version = client.findDocument(getPath() + "/versions/" + number).orElse(null);
+      if (version != null && version.path("schemaType").asText("AVRO").equals(type.name()))
+        ids.add(new SubjectVersion<>(number, readId(version)));
     }
-    return descriptors;
+    return ids;
   }
 
   private FileDescriptorProto fetchDescriptor(RegistryClient client, int id) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.connectors.PlainHttp;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -49,6 +50,8 @@ final class RegistryClient implements AutoCloseable {
   RegistryClient(URI url, Map<String, Object> properties) throws IOException {
     this.url = url;
     authorization = findAuthorization(properties);
+    if (authorization != null)
+      PlainHttp.checkCredentialUrl(url.toString(), "The Schema Registry at " + url);
     client = createHttpClient(url, properties);
   }
 

@@ -25,6 +25,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,21 +137,60 @@ record StreamBinder(OutputOptions options, SinkSettings settings) {
             "Topic %s has records, whose keys partitioner=weir would move to other partitions. Set %s.partitioner=murmur2."
                 .formatted(current.topic(), stream.name()));
       }
+      if (stream.isUpsert()) {
+        for (TopicPartition partition : partitions) {
+          Long end = offsets.get(partition.partition());
+          if (end != null) checkKeyPartitions(reader, partition, end, partitions.size());
+        }
+      }
       return offsets;
     }
   }
 
+  /** An upsert replaces only the earlier records of its own partition. */
+  private static void checkKeyPartitions(
+      CommittedRecordReader reader, TopicPartition partition, long endOffset, int partitionCount)
+      throws IOException {
+    if (!hasTailBatch(
+        reader,
+        partition,
+        endOffset,
+        (batch, _) -> hasMisplacedKey(batch, partition, partitionCount))) return;
+    throw new ConfigurationException(
+        "Partition %d of topic %s ends with a key that murmur2 assigns to another partition, so an upsert would leave the key's old value there. Its producer had another partitioner or partition count. Choose an empty topic."
+            .formatted(partition.partition(), partition.topic()));
+  }
+
+  private static boolean hasMisplacedKey(
+      RecordBatch batch, TopicPartition partition, int partitionCount) {
+    if (batch.isControlBatch()) return false;
+    for (Record record : batch) {
+      if (record.hasKey()
+          && StreamOptions.computePartition(Utils.toArray(record.key()), partitionCount)
+              != partition.partition()) return true;
+    }
+    return false;
+  }
+
+  private static boolean hasTailBatch(
+      CommittedRecordReader reader,
+      TopicPartition partition,
+      long endOffset,
+      CommittedRecordReader.BatchMatcher matcher)
+      throws IOException {
+    long startOffset = Math.max(reader.readStartOffset(partition), endOffset - TAIL_OFFSET_COUNT);
+    return reader
+        .findBatch(partition, startOffset, endOffset, IsolationLevel.READ_UNCOMMITTED, matcher)
+        .isPresent();
+  }
+
   private static void checkNoOtherJob(
       CommittedRecordReader reader, TopicPartition partition, long endOffset) throws IOException {
-    long startOffset = Math.max(reader.readStartOffset(partition), endOffset - TAIL_OFFSET_COUNT);
-    if (reader
-        .findBatch(
-            partition,
-            startOffset,
-            endOffset,
-            IsolationLevel.READ_UNCOMMITTED,
-            (batch, _) -> RecordEncoder.readCheckpoint(batch).isPresent())
-        .isPresent()) {
+    if (hasTailBatch(
+        reader,
+        partition,
+        endOffset,
+        (batch, _) -> RecordEncoder.readCheckpoint(batch).isPresent())) {
       throw new ConfigurationException(
           "Topic %s ends with rows of another Weir job, sink or stream, which have the header checkpoint. A topic belongs to one stream; choose another."
               .formatted(partition.topic()));

@@ -12,7 +12,9 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
+import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Shard;
+import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.json.CommitRecordJson;
@@ -129,6 +131,29 @@ class PartialAbortTest extends TransactionLogFixture {
     assertThat(earlier.readTopic("rows")).isEqualTo(expectedRecords);
     assertThatThrownBy(() -> bindTopic(reference, topic))
         .hasMessageContaining("rows of another Weir job");
+  }
+
+  @Test
+  void refusesUpsertsIntoTopicOfAnotherPartitioner() throws Exception {
+    TestOutput earlier = createOutput("partitioner", "direct");
+    String topic = earlier.prefix + ".rows";
+    Sink sink =
+        new KafkaConnectorFactory()
+            .createSink(
+                "kafka://%s/upserts?rows.topic=%s".formatted(cluster.getBootstrapServers(), topic),
+                new JobArguments(Map.of()));
+    List<OutputSchema<?>> streams =
+        List.of(OutputSchema.forUpserts("rows", TestOutput.STREAM.format(), List.of("id")));
+    try (KafkaProducer<String, String> producer = earlier.beginStockTransaction(earlier.prefix)) {
+      int partition = producer.send(new ProducerRecord<>(topic, "7", "")).get().partition();
+      producer.commitTransaction();
+      assertThat(sink.bindStreams(streams, Map.of(), false)).containsKey("rows");
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>(topic, (partition + 1) % SHARD_COUNT, "7", ""));
+      producer.commitTransaction();
+    }
+    assertThatThrownBy(() -> sink.bindStreams(streams, Map.of(), false))
+        .hasMessageContaining("murmur2 assigns to another partition");
   }
 
   private static TestOutput createAvroOutput(String prefix, String topic, String writer)

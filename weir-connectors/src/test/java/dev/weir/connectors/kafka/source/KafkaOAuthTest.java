@@ -183,6 +183,19 @@ final class KafkaOAuthTest {
         .hasMessageNotContaining("url-secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "http:/", "http:", "://", "http//"})
+  void hidesPasswordOfEndpointUrlWithMalformedScheme(String start) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("malformed.properties"),
+            Files.readString(configFile).replace("http://", start + "weir:url-secret@"));
+    Source<String> source =
+        TestTopic.createSource(location, "direct", "kafka-config", file.toString());
+    assertThatThrownBy(() -> source.discoverPartitions(List.of()))
+        .hasMessageNotContaining("url-secret");
+  }
+
   private static boolean isTokenRefused(ReaderDriver driver) {
     try {
       var _ = driver.reader.readRecords(0, 1, driver.getCollector(0));

@@ -43,8 +43,12 @@ public record StreamOptions(
       OutputSchema<T> stream, int partitionCount) {
     if (partitioner == Partitioner.WEIR || stream.keyColumns().isEmpty()) return Optional.empty();
     Column<T> column = stream.keyColumns().getFirst();
-    return Optional.of(
-        row -> Utils.toPositive(Utils.murmur2(keyFormat.encodeKey(column, row))) % partitionCount);
+    return Optional.of(row -> computePartition(keyFormat.encodeKey(column, row), partitionCount));
+  }
+
+  /** Returns the choice of {@link Partitioner#MURMUR2}. */
+  public static int computePartition(byte[] key, int partitionCount) {
+    return Utils.toPositive(Utils.murmur2(key)) % partitionCount;
   }
 
   /** Returns the values by option name, as a location spells them. */

@@ -1,0 +1,79 @@
+package dev.weir.iceberg;
+
+import static dev.weir.iceberg.TestOutput.STREAMS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.api.sink.SinkSession;
+import dev.weir.servers.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.ThreadPools;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The engine publishes once more after SIGTERM, which ends the library's thread pools. */
+class ShutdownTest {
+  @Test
+  @Timeout(300)
+  void publishesAfterLibraryPoolsHaveEnded(@TempDir Path directory) throws Exception {
+    try (PostgresServer server = PostgresServer.start()) {
+      Path log = directory.resolve("publisher.log");
+      ProcessBuilder builder =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Publisher.class.getName(),
+                  "catalog=postgresql://%s@127.0.0.1:%d/postgres&warehouse=%s"
+                      .formatted(server.getUser(), server.getPort(), directory))
+              .redirectErrorStream(true)
+              .redirectOutput(log.toFile());
+      builder.environment().putAll(Map.of("PGPASSWORD", server.getPassword()));
+      Process process = builder.start();
+      try {
+        assertThat(process.waitFor()).as(() -> readLog(log)).isZero();
+        assertThat(readLog(log)).contains("last_checkpoint=2").doesNotContain("Rejected");
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  private static String readLog(Path log) {
+    try {
+      return Files.readString(log);
+    } catch (IOException exception) {
+      return exception.toString();
+    }
+  }
+
+  /** Publishes to tables whose every commit deletes old metadata and expires snapshots. */
+  static final class Publisher {
+    private Publisher() {}
+
+    static void main(String[] arguments) throws IOException {
+      try (TestOutput output = new TestOutput(arguments[0], null)) {
+        output.prepareStreams(STREAMS);
+        Table table = output.loadTable(CommitTable.NAME);
+        table
+            .updateProperties()
+            .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1")
+            .set(TableProperties.MAX_SNAPSHOT_AGE_MS, "1")
+            .commit();
+        ThreadPools.getWorkerPool().shutdown();
+        ThreadPools.getDeleteWorkerPool().shutdown();
+        try (SinkSession session = output.openSession(1)) {
+          output.publishCheckpoint(session, 1);
+          output.publishCheckpoint(session, 2);
+        }
+        System.out.println(
+            "last_checkpoint=" + output.sink.readLastCommit().orElseThrow().checkpoint());
+      }
+    }
+  }
+}
