@@ -103,6 +103,8 @@ public final class SubmittedFiles {
   /** Reads a stream only once, because a second read returns no bytes. A file may have changed. */
   byte[] loadFile(Path path) throws IOException {
     byte[] content = contentsByPath.get(path);
+    // The definition has normalized the path where the file existed.
+    if (content == null && Files.notExists(path)) content = contentsByPath.get(path.normalize());
     if (content == null) {
       content = JobArguments.readLocalFile(path);
       if (isStream(path)) contentsByPath.put(path, content);

@@ -83,6 +83,7 @@ final class SubmittedFilesTest {
 
     files.keepStreams(definition, definition.flags(), Map.of("rate", "2"), System.err);
     assertThat(files.loadFile(path)).asString(UTF_8).isEqualTo("first");
+    assertThat(files.loadFile(directory.resolve("./deleted"))).asString(UTF_8).isEqualTo("first");
   }
 
   @Test

@@ -15,12 +15,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the parameters and the graph that this process has built with the saved ones. */
 public final class DefinitionCheck {
   private static final String ABSENT = "(none)";
+
+  private static final Pattern OPTION_NAME_PATTERN = Pattern.compile("[?& ]([a-z][a-z-]*)=");
 
   private DefinitionCheck() {}
 
@@ -73,6 +77,38 @@ public final class DefinitionCheck {
             "The job has the flag --%1$s, which the submission omits. Pass that flag, or remove it with --unset %1$s, which is \"%2$s%1$s\" in dropped_names."
                 .formatted(name, DroppedNames.FLAG_PREFIX));
     }
+  }
+
+  /**
+   * Refuses {@code job} if the location of an input lacks an option that it has had, such as its
+   * format. {@code previousFlags} have all options, and {@code current} those that it has saved.
+   */
+  public static void checkOmittedInputOptions(
+      JobShape current, Map<String, String> previousFlags, JobVersion job, DroppedNames dropped) {
+    Map<String, String> savedTexts = Objects.requireNonNullElse(current.parameterTexts(), Map.of());
+    job.arguments()
+        .findValues("")
+        .forEach(
+            (flag, location) -> {
+              String key = JobArguments.INPUT_OPTIONS_PREFIX + flag;
+              String options = job.parameterTexts().get(key);
+              if (options == null || !location.contains("://") || dropped.hasFlag(flag)) return;
+              Set<String> names = listOptionNames(previousFlags.get(flag), savedTexts.get(key));
+              names.removeAll(listOptionNames(location, options));
+              names.remove("start"); // It applies only to a job without saved positions.
+              if (names.isEmpty()) return;
+              throw new ConfigurationException(
+                  "The job has read --%1$s with the options %2$s, which the new location omits. Repeat them, or add --unset %1$s to read it without them."
+                      .formatted(flag, names));
+            });
+  }
+
+  private static Set<String> listOptionNames(@Nullable String location, @Nullable String options) {
+    return OPTION_NAME_PATTERN
+        .matcher(location + "?" + options)
+        .results()
+        .map(result -> result.group(1))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static boolean isOmitted(String name, JobVersion job, DroppedNames dropped) {

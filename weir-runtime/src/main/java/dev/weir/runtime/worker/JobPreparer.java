@@ -2,7 +2,6 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.runtime.backup.BackupManifest;
 import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
@@ -122,7 +121,7 @@ final class JobPreparer {
             isInputReplaced() ? List.of() : startManifests,
             previous == null ? Map.of() : previous.settings().clockJumpDecisions(),
             this::findPreviousLocation);
-    JobCatalog.LoadedJob loadedJob = loadJob(command.configuration());
+    JobCatalog.LoadedJob loadedJob = loadJob(command.job().id(), command.configuration());
     // Unchanged code may declare its sources in another order in this process.
     job =
         restorePoint != null
@@ -158,10 +157,11 @@ final class JobPreparer {
         : CheckpointManifest.FORMAT.readDocument(savedObjects, last.manifestObject());
   }
 
-  private JobCatalog.LoadedJob loadJob(JobRecord.Configuration configuration) throws IOException {
+  private JobCatalog.LoadedJob loadJob(String jobId, JobRecord.Configuration configuration)
+      throws IOException {
     CheckpointManifest manifest = saved == null ? restorePoint : saved;
     return catalog.loadJob(
-        command.job().id(),
+        jobId,
         configuration.definitionObject(),
         manifest == null ? null : manifest.shape().parameters().keySet());
   }
@@ -200,10 +200,7 @@ final class JobPreparer {
   private CheckpointRef createRestorePoint() throws IOException {
     CheckpointManifest migrated = migrateAndCheckDefinition();
     Optional<Map<String, String>> previousFlags = readPreviousFlags();
-    previousFlags.ifPresent(
-        flags ->
-            DefinitionCheck.checkOmittedFlags(
-                flags.keySet(), job.getVersion(), collectDroppedNames()));
+    checkOmittedFlags(previousFlags.orElse(Map.of()));
     SinkPreparer sinks =
         new SinkPreparer(
             command,
@@ -290,12 +287,35 @@ final class JobPreparer {
     return migrated;
   }
 
+  /** The flags of a backup include the locations of sinks, which a new job does not keep. */
+  private void checkOmittedFlags(Map<String, String> previousFlags) {
+    if (restorePoint == null || isSameDefinition()) return;
+    DroppedNames dropped = collectDroppedNames();
+    if (command.origin() == null)
+      DefinitionCheck.checkOmittedFlags(previousFlags.keySet(), job.getVersion(), dropped);
+    DefinitionCheck.checkOmittedInputOptions(
+        restorePoint.shape(), previousFlags, job.getVersion(), dropped);
+  }
+
+  /** Returns the configuration of the job, or that of the backup which it restores. */
+  private JobRecord.@Nullable Configuration readPreviousConfiguration() throws IOException {
+    StartPoint origin = command.origin();
+    if (origin == null) return command.job().configuration();
+    // A savepoint has no definition.
+    return origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX)
+        ? BackupSet.forId(platform.objects(), origin.jobId())
+            .readManifest(origin.getCheckpoint())
+            .configuration()
+        : null;
+  }
+
   /** Returns the flags of the definition that this one replaces. */
   private Optional<Map<String, String>> readPreviousFlags() throws IOException {
-    JobRecord.Configuration previous = command.job().configuration();
+    JobRecord.Configuration previous = readPreviousConfiguration();
     if (previous == null || isSameDefinition()) return Optional.empty();
     try {
-      return Optional.of(JobRecord.readDefinition(objects, previous.definitionObject()).flags());
+      return Optional.of(
+          JobRecord.readDefinition(savedObjects, previous.definitionObject()).flags());
     } catch (ObjectNotFoundException | CorruptObjectException failure) {
       // A new submission is the only repair, and the manifest still has the parameters.
       LOG.warn("Cannot read the previous flags of job {}", command.job().name(), failure);
@@ -320,6 +340,7 @@ final class JobPreparer {
     }
     RestorePlan plan = RestorePlanner.planRestore(checkpoint, spec.withStarts(starts));
     checkInputSize(plan.sources());
+    if (spec.isFinished() && checkpoint != null) checkNoCheckpointNeeded(checkpoint, plan);
     findEarlierDecisions()
         .ifPresent(
             earlier ->
@@ -327,6 +348,20 @@ final class JobPreparer {
                     earlier, spec.clockJumpDecisions(), plan.sources(), clocks::hasUsedDecision));
     checkRetainedDecisions(plan.sources());
     return plan;
+  }
+
+  /** A finished job takes no further checkpoint, so such a change would never take effect. */
+  private void checkNoCheckpointNeeded(CheckpointManifest checkpoint, RestorePlan plan) {
+    boolean isNeeded =
+        new DroppedNames(command.droppedNames()).namesStateOf(checkpoint)
+            || plan.operators().stream().anyMatch(operator -> !operator.getPendingKeys().isEmpty())
+            || plan.sources().stream()
+                .filter(source -> !source.isTable())
+                .flatMap(source -> source.listPositions().stream())
+                .anyMatch(position -> !position.isFinished());
+    if (isNeeded)
+      throw new ConfigurationException(
+          "The job has finished, so it cannot write saved rows to another stream or sink, drop saved state or read more input. Start a new job with new outputs from its savepoint, or from an import of its export.");
   }
 
   private DroppedNames collectDroppedNames() {
@@ -392,30 +427,15 @@ final class JobPreparer {
    * The result is empty if that code cannot be loaded, so that a new version can continue the job.
    */
   private Optional<JobVersion> loadPreviousVersion() throws IOException {
-    JobRecord.Configuration previous = command.job().configuration();
+    JobRecord.Configuration previous = readPreviousConfiguration();
+    if (previous == null) return Optional.empty();
+    String jobId = command.origin() == null ? command.job().id() : command.origin().jobId();
     try {
-      if (previous == null) return loadBackupVersion();
-      return Optional.of((isSameDefinition() ? job : loadJob(previous)).getVersion());
+      return Optional.of((isSameDefinition() ? job : loadJob(jobId, previous)).getVersion());
     } catch (RuntimeException | ObjectNotFoundException | CorruptObjectException failure) {
       LOG.warn("Cannot load the previous version of job {}", command.job().name(), failure);
       return Optional.empty();
     }
-  }
-
-  /** A backup has the definition of its job, unlike a savepoint. */
-  private Optional<JobVersion> loadBackupVersion() throws IOException {
-    StartPoint origin = command.origin();
-    if (origin == null || !origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX))
-      return Optional.empty();
-    BackupManifest backup =
-        BackupSet.forId(platform.objects(), origin.jobId()).readManifest(origin.getCheckpoint());
-    return Optional.of(
-        catalog
-            .loadJob(
-                origin.jobId(),
-                backup.configuration().definitionObject(),
-                Objects.requireNonNull(saved).shape().parameters().keySet())
-            .getVersion());
   }
 
   /** A running job keeps the partitions of a bounded source, as it does in a recovery. */
