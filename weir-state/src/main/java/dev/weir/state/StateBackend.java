@@ -53,6 +53,9 @@ public interface StateBackend extends AutoCloseable {
   /** Deletes the local files of a job that no longer runs. Blocks. */
   void deleteLocalFiles(String jobId);
 
+  /** Deletes the local files of all jobs but {@code jobIds} that no open store uses. Blocks. */
+  default void retainLocalFiles(List<String> jobIds) {}
+
   @Override
   void close();
 

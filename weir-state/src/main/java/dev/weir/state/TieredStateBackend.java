@@ -121,6 +121,11 @@ public final class TieredStateBackend implements StateBackend {
     }
   }
 
+  @Override
+  public void retainLocalFiles(List<String> jobIds) {
+    resources.diskCache().retainJobs(jobIds);
+  }
+
   /** Returns the native memory that the stores have not freed. */
   public long getNativeByteCount() {
     return resources.memoryBudget().getAllocatedBytes();

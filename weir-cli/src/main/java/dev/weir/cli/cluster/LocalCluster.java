@@ -95,6 +95,8 @@ public final class LocalCluster {
         List<String> arguments = createNodeArguments("coordinator", name, settings, faultTrigger);
         arguments.add(
             "--http-port=" + (settings.httpPort() == 0 ? 0 : settings.httpPort() + index - 1));
+        if (MetadataIdentity.isSelfContained(directory, settings))
+          arguments.add("--self-contained");
         startProcess(name, arguments, CONTROL_JAVA_OPTIONS);
       }
       for (int index = 1; index <= settings.workerCount(); index++) {

@@ -51,6 +51,12 @@ final class MetadataIdentity {
     }
   }
 
+  /** Returns whether a copy of {@code directory} has both of its stores. */
+  static boolean isSelfContained(ClusterDirectory directory, ClusterSettings settings)
+      throws IOException {
+    return settings.isZookeeperEmbedded() && containsStore(directory, settings.snapshots());
+  }
+
   private static Path getIdentityFile(ClusterDirectory directory) {
     return directory.getZooKeeperDirectory().resolve("identity");
   }

@@ -30,6 +30,10 @@ public final class CoordinatorCommand extends ServerCommand {
       description = "The API and dashboard; HTTPS unless on loopback. Default: 7400.")
   private int httpPort = DEFAULT_HTTP_PORT;
 
+  /** {@code weir cluster start} passes it if one directory has both stores. */
+  @Option(names = "--self-contained", hidden = true)
+  private boolean isSelfContained;
+
   @Override
   Object startServer(ClusterCredentials credentials, @Nullable PidFile pidFile)
       throws IOException, InterruptedException {
@@ -53,7 +57,12 @@ public final class CoordinatorCommand extends ServerCommand {
         new Coordinator(
             platform,
             new CoordinatorSettings(
-                name, ProcessHandle.current().pid(), url, /* resumesJobs= */ true));
+                name,
+                ProcessHandle.current().pid(),
+                url,
+                /* resumesJobs= */ true,
+                isSelfContained,
+                CoordinatorSettings.DEFAULT_MAX_REREAD_BYTES));
     coordinator.start();
     installShutdownHook(coordinator::shutDown);
     routes.attachControl(coordinator);

@@ -48,7 +48,8 @@ public record JobRecord(
     long submissionNumber,
     boolean isDeleted,
     ScheduledSavepoints scheduled,
-    SavepointLog savepointLog) {
+    SavepointLog savepointLog,
+    ColdStartLog coldStarts) {
   /** A record with a pending spec has two configurations, which may fit only when compressed. */
   public static final DocumentFormat<JobRecord> FORMAT =
       new DocumentFormat<>(
@@ -101,6 +102,7 @@ public record JobRecord(
   public JobRecord {
     scheduled = Objects.requireNonNullElse(scheduled, ScheduledSavepoints.NONE);
     savepointLog = Objects.requireNonNullElse(savepointLog, SavepointLog.EMPTY);
+    coldStarts = Objects.requireNonNullElse(coldStarts, ColdStartLog.EMPTY);
   }
 
   public static JobRecord createEmpty(String name, String id, long term) {
@@ -120,7 +122,8 @@ public record JobRecord(
         0,
         false,
         ScheduledSavepoints.NONE,
-        SavepointLog.EMPTY);
+        SavepointLog.EMPTY,
+        ColdStartLog.EMPTY);
   }
 
   public static String getKey(String jobName) {
@@ -167,9 +170,17 @@ public record JobRecord(
         || (goal.publishesFirst() && !checkpoints.unpublished().isEmpty());
   }
 
-  /** Returns {@link #checkpoints}, with the shared savepoints among its savepoints. */
+  /**
+   * Returns {@link #checkpoints}, with the shared savepoints and those of cold starts among its
+   * savepoints.
+   */
   public CheckpointLog getRetainedCheckpoints() {
-    return checkpoints.withRetained(shares.stream().map(Share::savepoint).toList());
+    return checkpoints.withRetained(
+        Stream.concat(
+                shares.stream().map(Share::savepoint),
+                coldStarts.startCheckpoints().stream()
+                    .map(ColdStartLog.StartCheckpoint::checkpoint))
+            .toList());
   }
 
   /** Adds {@code share}, unless its savepoint has been deleted. */
@@ -195,7 +206,9 @@ public record JobRecord(
 
   /** Completes the description of a new spec with the action {@code ERASE}. */
   public JobRecord withErasure(Erasure erasure) {
-    return copyRecord(copy -> copy.spec = spec.withErasure(erasure));
+    // No hidden checkpoint may keep the key.
+    return copyRecord(copy -> copy.spec = spec.withErasure(erasure))
+        .withColdStarts(coldStarts.withStartCheckpoints(List.of()));
   }
 
   /** Lets a request share the outcome of the pending spec. */
@@ -294,6 +307,10 @@ public record JobRecord(
     return copyRecord(copy -> copy.savepointLog = newLog);
   }
 
+  public JobRecord withColdStarts(ColdStartLog newLog) {
+    return copyRecord(copy -> copy.coldStarts = newLog);
+  }
+
   public JobRecord withGoal(Goal newGoal) {
     return copyRecord(copy -> copy.goal = newGoal);
   }
@@ -325,6 +342,7 @@ public record JobRecord(
     boolean isDeleted = isDeleted();
     ScheduledSavepoints scheduled = scheduled();
     SavepointLog savepointLog = savepointLog();
+    ColdStartLog coldStarts = coldStarts();
 
     JobRecord buildRecord() {
       return new JobRecord(
@@ -343,7 +361,8 @@ public record JobRecord(
           submissionNumber,
           isDeleted,
           scheduled,
-          savepointLog);
+          savepointLog,
+          coldStarts);
     }
   }
 }

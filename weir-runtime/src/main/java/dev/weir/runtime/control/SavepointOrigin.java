@@ -1,6 +1,7 @@
 package dev.weir.runtime.control;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.state.storage.ObjectNames;
 import java.util.regex.Pattern;
 
 /**
@@ -17,7 +18,7 @@ public record SavepointOrigin(
     String jobName, long checkpoint, boolean isInputReplaced, boolean isOldOutputIgnored) {
 
   /** Starts the job id of an import. No job's name or id starts with an underscore. */
-  public static final String IMPORT_ID_PREFIX = "_import-";
+  public static final String IMPORT_ID_PREFIX = ObjectNames.IMPORT_ID_PREFIX;
 
   public static final String BACKUP_ID_PREFIX = "_backup-";
 

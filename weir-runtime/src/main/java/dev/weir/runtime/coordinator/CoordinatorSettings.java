@@ -7,13 +7,20 @@ package dev.weir.runtime.coordinator;
  * @param httpAddress where clients reach it, or empty
  * @param resumesJobs whether active jobs continue by themselves, or only when they are submitted
  *     again
+ * @param isSelfContained whether a copy of the metadata would have its own snapshot store too
  * @param maxRereadBytes the size up to which an upgrade reads a job's whole state before its switch
  */
 public record CoordinatorSettings(
-    String name, long pid, String httpAddress, boolean resumesJobs, long maxRereadBytes) {
+    String name,
+    long pid,
+    String httpAddress,
+    boolean resumesJobs,
+    boolean isSelfContained,
+    long maxRereadBytes) {
   public static final long DEFAULT_MAX_REREAD_BYTES = 256 << 20;
 
   public CoordinatorSettings(String name, long pid, String httpAddress, boolean resumesJobs) {
-    this(name, pid, httpAddress, resumesJobs, DEFAULT_MAX_REREAD_BYTES);
+    this(
+        name, pid, httpAddress, resumesJobs, /* isSelfContained= */ true, DEFAULT_MAX_REREAD_BYTES);
   }
 }

@@ -14,6 +14,7 @@ import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -148,6 +149,19 @@ final class JobRegistry {
 
   List<JobRecord> listRecords() {
     return listJobs().stream().map(job -> job.getContext().getRecord()).toList();
+  }
+
+  /** Returns the ids below which jobs may read objects. It is empty while a record is unknown. */
+  Optional<List<String>> findStoredIds() {
+    if (!jobsLoaded.isDone() || !claimFailuresByName.isEmpty()) return Optional.empty();
+    List<String> ids = new ArrayList<>();
+    for (JobController job : listJobs()) {
+      JobRecord record = job.getContext().getRecord();
+      if (!record.isDeleted() || !record.shares().isEmpty()) ids.add(record.id());
+      JobRecord.Origin origin = record.origin();
+      if (origin != null && !job.getCollector().isIndependent()) ids.add(origin.jobId());
+    }
+    return Optional.of(ids);
   }
 
   Optional<JobController> findClaimedJob(String name) {

@@ -184,7 +184,12 @@ final class Leader {
               processHistory.handleTick();
               commands.handleTick();
               countShortageTick();
-              context.workers().announceJobsIfDue(this::listLoadedJobIds);
+              context
+                  .workers()
+                  .announceJobsIfDue(
+                      () ->
+                          new Command.RetainJobs(
+                              listLoadedJobIds(), jobs.findStoredIds().orElse(null)));
             });
   }
 

@@ -158,8 +158,14 @@ public sealed interface Command {
    */
   record Retire(AttemptId attempt, boolean keepsSession) implements Command {}
 
-  /** Releases the code and the files of all other jobs, which have ended or were refused. */
-  record RetainJobs(List<String> jobIds) implements Command {}
+  /**
+   * Releases what a worker holds of other jobs.
+   *
+   * @param jobIds all others have ended or were refused, so their code is released
+   * @param storedIds no job reads objects of any other id, so its cached files are deleted; null if
+   *     the leader does not know all jobs
+   */
+  record RetainJobs(List<String> jobIds, @Nullable List<String> storedIds) implements Command {}
 
   /** Checks that the worker reaches the snapshot store. Only a success is reported. */
   record ProbeStore(long roundNumber) implements Command {}

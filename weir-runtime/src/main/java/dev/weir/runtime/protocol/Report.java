@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A message to the leader. */
 public sealed interface Report {
-  /** A worker's first message, to the leader of {@code term}. */
+  /**
+   * A worker's first message, to the leader of {@code term}.
+   *
+   * @param firstTerm that of the first leader that this process has heard, or {@link
+   *     Long#MAX_VALUE}
+   */
   record WorkerHello(
       long term,
+      long firstTerm,
       WorkerAddress worker,
       long pid,
       int coreCount,

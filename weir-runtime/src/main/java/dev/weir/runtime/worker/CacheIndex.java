@@ -64,6 +64,12 @@ final class CacheIndex {
     replaceRanges(jobId, List.of());
   }
 
+  void retainJobs(List<String> jobIds) {
+    getRangesByJobId().keySet().stream()
+        .filter(id -> !jobIds.contains(id))
+        .forEach(this::removeJob);
+  }
+
   private void replaceRanges(String jobId, List<CachedRange> ranges) {
     Map<String, List<CachedRange>> updated = new TreeMap<>(getRangesByJobId());
     updated.put(jobId, ranges);

@@ -69,6 +69,8 @@ public final class Worker implements AutoCloseable {
   private boolean isLeaving;
   private long pingCount;
   private long leaderTerm;
+  private long firstTerm = Long.MAX_VALUE;
+  private boolean isDeletingFiles;
   private Map<String, Long> reportedStaleWriteCounts = Map.of();
 
   public Worker(
@@ -323,8 +325,24 @@ public final class Worker implements AutoCloseable {
     closeIfHandedOver();
   }
 
-  private void retainJobs(List<String> jobIds) {
-    Set<String> retainedIds = new HashSet<>(jobIds);
+  private void retainJobs(Command.RetainJobs command) {
+    List<String> storedIds = command.storedIds();
+    // One call at a time, because the disk may hang.
+    if (storedIds != null && !isDeletingFiles) {
+      isDeletingFiles = true;
+      cacheIndex.retainJobs(storedIds);
+      loop.runBlocking(
+          () -> {
+            context.stateBackend().retainLocalFiles(storedIds);
+            return true;
+          },
+          _ -> isDeletingFiles = false,
+          failure -> {
+            isDeletingFiles = false;
+            LOG.warn("Cannot delete the cached files of deleted jobs: {}", failure.toString());
+          });
+    }
+    Set<String> retainedIds = new HashSet<>(command.jobIds());
     retainedIds.addAll(attemptsByJobId.keySet());
     context.catalog().retainJobs(retainedIds);
     preloader.retainJobs(retainedIds);
@@ -345,6 +363,7 @@ public final class Worker implements AutoCloseable {
       return Optional.of(
           new Report.WorkerHello(
               record.term(),
+              firstTerm,
               address,
               context.settings().pid(),
               context.settings().coreCount(),
@@ -357,6 +376,7 @@ public final class Worker implements AutoCloseable {
     public void handleCommand(Command command) {
       switch (command) {
         case Command.Ping _ -> {
+          firstTerm = Math.min(firstTerm, leaderTerm);
           if (pingCount++ % 2 == 0) sendHeartbeat();
           if (pingCount > READY_PING_COUNT && !preloader.hasPendingLoads()) ready.complete(null);
         }
@@ -372,7 +392,7 @@ public final class Worker implements AutoCloseable {
         case Command.ProbeMachine probe -> prober.probeMachine(probe);
         case Command.UpdatePeers update -> preloader.updatePeers(update);
         case Command.LoadJob load -> preloader.loadJob(load);
-        case Command.RetainJobs retain -> retainJobs(retain.jobIds());
+        case Command.RetainJobs retain -> retainJobs(retain);
         case Command.ReadCommand read -> reads.handleCommand(read);
 
         case Command.WarmUp warmUp -> getWarmStores(warmUp.attempt()).warmUp(warmUp);

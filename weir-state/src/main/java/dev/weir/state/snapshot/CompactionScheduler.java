@@ -1,5 +1,6 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.table.Run;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unfinished compactions of one store. Only the upload of a snapshot calls its methods, except
@@ -18,11 +20,19 @@ final class CompactionScheduler {
   /** With more, the budget is too small for the job, and would let the runs grow without limit. */
   private static final int MAX_BUDGETED_COUNT = 6;
 
+  /** The stores of an operator that may each copy one table of an import after one checkpoint. */
+  private static final int MAX_COPYING_STORE_COUNT = 8;
+
   private final Compaction.Context context;
   private final List<Compaction> compactions = new CopyOnWriteArrayList<>();
 
   /** The restored runs that may have data of {@link DroppedStates}, newest first. */
   private final List<Run> unfilteredRuns = new ArrayList<>();
+
+  /** The one of {@link #compactions} that only moves a run out of a shared import. */
+  private @Nullable Compaction importCopy;
+
+  private boolean mayHaveImportedRuns = true;
 
   CompactionScheduler(Compaction.Context context, RunSet restoredRuns) {
     this.context = context;
@@ -99,7 +109,31 @@ final class CompactionScheduler {
               CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, context.sizes()))) {
         if (inputs.isEmpty()) continue;
         compactions.add(new Compaction(context, inputs, treeRuns, state.getExpiredTime(treeId)));
+        busyRuns.addAll(inputs);
       }
+    }
+    if (mayHaveImportedRuns && !compactions.contains(importCopy))
+      planImportCopy(runs, busyRuns, state);
+  }
+
+  /** Rewrites one run at a time, by itself, so that retention still drops whole runs. */
+  private void planImportCopy(RunSet runs, Set<Run> busyRuns, FrozenState state) {
+    List<Run> importedRuns =
+        runs.getAllRuns().stream()
+            .filter(
+                run ->
+                    run.getTables().stream()
+                        .anyMatch(table -> ObjectNames.isImportName(table.getObjectName())))
+            .toList();
+    mayHaveImportedRuns = !importedRuns.isEmpty();
+    importCopy = null;
+    for (Run run : importedRuns) {
+      if (busyRuns.contains(run)) continue;
+      int treeId = run.getTreeId();
+      importCopy =
+          new Compaction(context, List.of(run), runs.getRuns(treeId), state.getExpiredTime(treeId));
+      compactions.add(importCopy);
+      return;
     }
   }
 
@@ -121,8 +155,14 @@ final class CompactionScheduler {
         compactions.stream()
             .sorted(Comparator.comparingLong(Compaction::estimateRemainingBytes))
             .toList()) {
+      if (compaction.equals(importCopy)) {
+        if (!compaction.hasStep() && budget.hasTurn(MAX_COPYING_STORE_COUNT))
+          steps.add(
+              compaction.planStep(namePrefix + steps.size() + "-", context.sizes().tableBytes()));
+        continue;
+      }
       boolean isUrgent =
-          compactions.size() > MAX_BUDGETED_COUNT
+          compactions.size() - (compactions.contains(importCopy) ? 1 : 0) > MAX_BUDGETED_COUNT
               || (compaction.getTreeId() == Run.KEY_TREE
                   && (!state.isResident() || hasDroppedData()));
       long remainingBytes = compaction.estimateRemainingBytes();

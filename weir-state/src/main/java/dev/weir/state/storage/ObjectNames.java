@@ -14,6 +14,9 @@ import java.util.regex.Pattern;
 public final class ObjectNames {
   public static final String DATA_PREFIX = "data/";
 
+  /** Starts the id under which the store has an import. */
+  public static final String IMPORT_ID_PREFIX = "_import-";
+
   private static final int CHECKPOINT_DIGIT_COUNT = 12;
   private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e(\\d+)-.+");
   private static final Pattern MANIFEST_PATTERN =
@@ -39,6 +42,13 @@ public final class ObjectNames {
   /** Returns the name by which a job reads {@code fullName}, an object of another job. */
   public static String createSharedName(String fullName) {
     return SHARED_PREFIX + fullName;
+  }
+
+  /**
+   * Returns whether {@code name} is a shared object of an import, which no job's record protects.
+   */
+  public static boolean isImportName(String name) {
+    return name.startsWith(SHARED_PREFIX + "jobs/" + IMPORT_ID_PREFIX);
   }
 
   public static boolean isSharedName(String name) {

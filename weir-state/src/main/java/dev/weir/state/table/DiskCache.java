@@ -27,6 +27,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,6 +116,19 @@ public final class DiskCache {
 
   public JobFiles getJobFiles(String jobId) {
     return new JobFiles(JOB_DIRECTORY_PREFIX + URLEncoder.encode(jobId, UTF_8));
+  }
+
+  /** Deletes the files of all jobs but {@code jobIds}, except those that an open store uses. */
+  public void retainJobs(Collection<String> jobIds) {
+    if (directory == null) return;
+    Set<String> retainedNames =
+        jobIds.stream().map(id -> getJobFiles(id).directoryName).collect(Collectors.toSet());
+    for (File jobDirectory : listDirectory(directory.toFile())) {
+      String name = jobDirectory.getName();
+      if (!name.startsWith(JOB_DIRECTORY_PREFIX) || retainedNames.contains(name)) continue;
+      new JobFiles(name).deleteUnpinnedFiles();
+      var _ = jobDirectory.delete(); // Succeeds only if it is empty.
+    }
   }
 
   public synchronized void closeHandles() {

@@ -3,6 +3,7 @@ package dev.weir.testkit.simulation;
 import dev.weir.state.DetachedRows;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
+import dev.weir.state.StateUsage;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.TieredStateBackend;
 import dev.weir.state.WarmedTables;
@@ -112,6 +113,16 @@ final class OwningStateBackend implements StateBackend {
   @Override
   public long getVerifiedTableCount(String jobId) {
     return backend.getVerifiedTableCount(jobId);
+  }
+
+  @Override
+  public StateUsage measureUsage() {
+    return backend.measureUsage();
+  }
+
+  @Override
+  public void retainLocalFiles(List<String> jobIds) {
+    backend.retainLocalFiles(jobIds);
   }
 
   @Override

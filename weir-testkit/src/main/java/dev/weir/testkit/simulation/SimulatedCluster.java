@@ -49,6 +49,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final @Nullable Path diskDirectory;
   private @Nullable JobLoader jobLoader;
   private int processCount;
+  private boolean isSelfContained = true;
   private long maxRereadBytes = CoordinatorSettings.DEFAULT_MAX_REREAD_BYTES;
 
   public SimulatedCluster(EventLoop loop, ClusterSettings settings) {
@@ -86,6 +87,7 @@ public final class SimulatedCluster implements AutoCloseable {
             loop, settings, sharesObjects ? getStoredObjects() : getStoredObjects().createCopy());
     copy.metadata.restoreBackup(metadata.createBackup());
     copy.processCount = processCount;
+    copy.isSelfContained = isSelfContained;
     processCount += COPY_PID_OFFSET;
     return copy;
   }
@@ -115,6 +117,11 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Sets {@link CoordinatorSettings#maxRereadBytes} for coordinators that start later. */
   public void setMaxRereadBytes(long byteCount) {
     maxRereadBytes = byteCount;
+  }
+
+  /** Sets {@link CoordinatorSettings#isSelfContained} for later coordinators and copies. */
+  public void setSelfContained(boolean isSelfContained) {
+    this.isSelfContained = isSelfContained;
   }
 
   /** Adds an observer, which runs in the process that takes the step. */
@@ -317,7 +324,8 @@ public final class SimulatedCluster implements AutoCloseable {
     Coordinator coordinator =
         new Coordinator(
             platform,
-            new CoordinatorSettings(node.name, process.getPid(), "", true, maxRereadBytes));
+            new CoordinatorSettings(
+                node.name, process.getPid(), "", true, isSelfContained, maxRereadBytes));
     coordinator.start();
     node.control = coordinator;
     node.shutdownAction = coordinator::shutDown;

@@ -8,6 +8,7 @@ import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.Sink;
+import dev.weir.api.sink.Sinks;
 import dev.weir.api.source.Source;
 import dev.weir.api.state.StateRegistry;
 import dev.weir.api.state.ValueState;
@@ -43,9 +44,9 @@ import java.util.stream.LongStream;
 
 /**
  * A cluster, by default with one worker, whose jobs count numbers by key. No checker observes its
- * stores, so a test may damage them. The job flags {@code output} and {@code second-input} name
- * connectors, and {@code second-function} counts the second input too. {@code second-state} adds an
- * unused state.
+ * stores, so a test may damage them. The job flags {@code output}, {@code second-output} and {@code
+ * second-input} name connectors, and {@code second-function} counts the second input too. {@code
+ * second-state} adds an unused state.
  */
 final class CountingCluster implements AutoCloseable {
   static final String JOB_NAME = "counts";
@@ -139,8 +140,10 @@ final class CountingCluster implements AutoCloseable {
 
   private Pipeline buildPipeline(JobArguments arguments) {
     boolean hasSecondState = arguments.getSetting("second-state", "false", Boolean::parseBoolean);
+    Sinks sinks = new Sinks(sinksByName.get(arguments.getSetting("output", "main", name -> name)));
+    Sink secondSink = sinksByName.get(arguments.getSetting("second-output", "", name -> name));
     Pipeline pipeline =
-        new Pipeline(sinksByName.get(arguments.getSetting("output", "main", name -> name)));
+        new Pipeline(secondSink == null ? sinks : sinks.withSink("second-rows", secondSink));
     pipeline
         .readSource("input", source)
         .partitionByKey(number -> number % KEY_COUNT, Codecs.LONG, Codecs.LONG)

@@ -10,8 +10,11 @@ import dev.weir.api.sink.FencedException;
 import dev.weir.api.sink.SessionContext;
 import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.storage.ObjectInfo;
@@ -118,6 +121,84 @@ final class JobDeletionTest {
           assertThat(listObjects(id)).isEmpty();
           assertThat(run.readRecord("child").isDeleted()).isFalse();
         });
+  }
+
+  @Test
+  void copiesASharedImportSoThatItCanBeDeleted() {
+    run.runScript(
+        () -> {
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
+          run.shareImport(origin);
+          SimulatedSink sink = run.addSink("child");
+          run.submitJob("child", Map.of("output", "child"), origin);
+          assertThat(findStatus("child").orElseThrow().message())
+              .contains("Keep jobs/_import-history/");
+          run.sleepFor(DELAY);
+          stopJob("child");
+
+          assertThat(findStatus("child").orElseThrow().message()).doesNotContain("_import-");
+          run.cluster.getStoredObjects().deleteObjects(listObjects(origin.jobName()));
+          checkContinuation("child", sink);
+        });
+  }
+
+  @Test
+  void deletesStateThatWasCopiedForACancelledSubmission() {
+    run.runScript(
+        () -> {
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
+          run.addSink("child");
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
+          JobSubmission submission =
+              new JobSubmission(
+                  "child",
+                  new JobDefinition(JOB_NAME, null, Map.of("output", "child"), "/", Map.of()),
+                  new JobSettings(1, 1000, 1, Map.of()),
+                  true,
+                  origin);
+          run.sendRequest(
+              control -> CompletableFuture.completedFuture(List.of(control.submitJob(submission))));
+          run.sleepFor(Duration.ofSeconds(1));
+          run.sendRequest(control -> control.cancelJob("child").thenApply(_ -> true));
+          String id = run.readRecord("child").id();
+
+          assertThat(
+                  run.loop.waitUntil(
+                      () -> listObjects(id).stream().anyMatch(name -> name.contains("manifest")),
+                      DELAY))
+              .isTrue();
+          run.sleepFor(DELAY.multipliedBy(2));
+          assertThat(listObjects(id)).isEmpty();
+        });
+  }
+
+  @Test
+  void deletesCachedFilesOfAWorkerThatWasDownAtTheDeletion() {
+    try (CountingCluster cached = new CountingCluster(16 << 20)) {
+      cached.runScript(
+          () -> {
+            cached.stopJob();
+            cached.sleepFor(DELAY);
+            assertThat(getCachedBytes(cached)).isPositive();
+            cached.cluster.restartNode("worker0", Duration.ofSeconds(20));
+            cached.sendRequest(
+                control -> control.deleteJob(JOB_NAME, RequestTag.NONE).thenApply(_ -> true));
+            cached.sleepFor(DELAY);
+
+            assertThat(getCachedBytes(cached)).isZero();
+          });
+    }
+  }
+
+  private static long getCachedBytes(CountingCluster cached) {
+    return new ClusterClient(cached.cluster)
+        .findStatus()
+        .orElseThrow()
+        .workers()
+        .getFirst()
+        .usage()
+        .state()
+        .diskCacheBytes();
   }
 
   @Test

@@ -124,6 +124,10 @@ public final class GarbageCollector {
     return finder.isIndependent();
   }
 
+  public boolean hasSavepointDamage() {
+    return finder.findSavepointDamage().isPresent();
+  }
+
   /** Returns why the latest collection failed or was incomplete, if so. */
   public Optional<String> findFailure() {
     return Optional.ofNullable(failureMessage).or(finder::findSavepointDamage);

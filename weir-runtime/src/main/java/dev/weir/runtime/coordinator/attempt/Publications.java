@@ -3,6 +3,7 @@ package dev.weir.runtime.coordinator.attempt;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.OutputShape;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -86,13 +87,35 @@ public final class Publications {
     boolean hasEnded = !job.getRecord().goal().state().isActive();
     if (hasEnded) dropRemovedSinks();
     backlog.applyRecord();
+    boolean awaitsFirstSink = awaitsFirstSink();
     controllersBySink.forEach(
-        (sink, controller) ->
-            controller.publishNext(
-                hasEnded
-                    || listener.isHaltPending()
-                    || listener.awaitsPublication(sink)
-                    || listener.listAwaitedSinks().contains(sink)));
+        (sink, controller) -> {
+          if (awaitsFirstSink && !sink.equals(getFirstSink())) return;
+          controller.publishNext(
+              awaitsFirstSink
+                  || hasEnded
+                  || listener.isHaltPending()
+                  || listener.awaitsPublication(sink)
+                  || listener.listAwaitedSinks().contains(sink));
+        });
+  }
+
+  private String getFirstSink() {
+    return output.sinks().getFirst().name();
+  }
+
+  /**
+   * After a cold start, this job may be one of two copies. The first sink decides between them, so
+   * the others wait until it has a new checkpoint, or all that the job can save without them.
+   */
+  private boolean awaitsFirstSink() {
+    SinkPosition first = getLog().getPosition(getFirstSink());
+    return output.sinks().size() > 1
+        && first.getPublishedNumber() < job.getRecord().coldStarts().firstCheckpoint()
+        && (first.isBehind()
+            || (job.getRecord().goal().state().isActive()
+                && !listener.isHaltPending()
+                && findFullSink().isEmpty()));
   }
 
   /** A running job does this with its next save. */
@@ -118,6 +141,7 @@ public final class Publications {
    */
   boolean blocksTrigger(boolean isLast) {
     if (isLast && output.combinesCheckpoints()) return false;
+
     return findFullSink().isPresent()
         || output.sinks().stream()
             .allMatch(
@@ -202,7 +226,16 @@ public final class Publications {
 
   Optional<String> findOutage() {
     Optional<String> outage =
-        streamControllers().flatMap(controller -> controller.findOutage().stream()).findFirst();
+        streamControllers()
+            .flatMap(controller -> controller.findOutage().stream())
+            .findFirst()
+            .map(
+                cause ->
+                    awaitsFirstSink()
+                        ? cause
+                            + " After a start of all processes, the other sinks wait for the sink %s."
+                                .formatted(getFirstSink())
+                        : cause);
     return findFullSink()
         .map(
             sink ->

@@ -90,6 +90,8 @@ public final class JobController implements AttemptListener {
   private final SpecReconciler reconciler;
   private final JobHalter halter;
   private final JobPurger purger;
+  private final SubmissionLeftovers leftovers;
+  private final ColdStarts coldStarts;
   private final GarbageCollector collector;
   private final SavepointVerifier verifier;
   private final UnconfirmedSavepoints unconfirmedSavepoints;
@@ -154,6 +156,8 @@ public final class JobController implements AttemptListener {
     switchPlanner = new SwitchPlanner(this);
     halter = new JobHalter(this);
     purger = new JobPurger(job);
+    leftovers = new SubmissionLeftovers(job);
+    coldStarts = new ColdStarts(job, collector);
     isSuspended = !leader.settings().resumesJobs();
   }
 
@@ -305,6 +309,8 @@ public final class JobController implements AttemptListener {
     reconcileJob();
     collector.collectIfDue();
     definitions.collectIfDue();
+    leftovers.deleteIfDue();
+    coldStarts.releaseIfDue();
     if (isActive()) {
       verifier.handleTick();
       unconfirmedSavepoints.handleTick();
@@ -361,7 +367,9 @@ public final class JobController implements AttemptListener {
   private void raiseEpoch() {
     job.store()
         .updateRecord(
-            record -> record.withNextEpoch(epochStep, placements.countWorkers()),
+            record ->
+                coldStarts.recordAttempt(
+                    record, record.withNextEpoch(epochStep, placements.countWorkers())),
             () -> {
               job.leader().observeStep(ProtocolStep.EPOCH_RAISED);
               // Workers keep their rows only for the very next epoch.

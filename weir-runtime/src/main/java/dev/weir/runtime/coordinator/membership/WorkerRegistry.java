@@ -283,9 +283,9 @@ public final class WorkerRegistry {
   }
 
   /** Lets the workers release all other jobs. It is repeated, since a load may end after a job. */
-  public void announceJobsIfDue(Supplier<List<String>> jobIds) {
+  public void announceJobsIfDue(Supplier<Command.RetainJobs> commandFactory) {
     if (tickCount % JOB_ANNOUNCEMENT_TICKS != 0) return;
-    byte[] frame = MessageCodec.COMMANDS.encodeMessage(new Command.RetainJobs(jobIds.get()));
+    byte[] frame = MessageCodec.COMMANDS.encodeMessage(commandFactory.get());
     peers.forEach(session -> session.getConnection().sendFrame(frame));
   }
 

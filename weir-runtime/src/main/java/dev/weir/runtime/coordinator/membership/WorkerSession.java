@@ -80,6 +80,11 @@ public final class WorkerSession {
     return connection;
   }
 
+  /** Returns whether this process has heard the leader of {@code term} or of an earlier one. */
+  public boolean hasRunSince(long term) {
+    return hello.firstTerm() <= term;
+  }
+
   public WorkerAddress getAddress() {
     return hello.worker();
   }

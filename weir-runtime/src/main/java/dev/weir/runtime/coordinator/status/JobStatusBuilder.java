@@ -12,6 +12,7 @@ import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobStatus.SinkStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.attempt.Publications;
@@ -58,7 +59,7 @@ public record JobStatusBuilder(
         warning
                 .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
                 .orElseGet(() -> describeEnd(record.goal()))
-            + savepointProgress.map(" "::concat).orElse("");
+            + savepointProgress.or(this::findImportUse).map(" "::concat).orElse("");
     long latestCheckpoint =
         log.unpublished().isEmpty()
             ? log.getPublishedNumber()
@@ -96,6 +97,16 @@ public record JobStatusBuilder(
             .filter(_ -> state == JobState.RUNNING)
             .orElse(null),
         collector.findFailure().orElse(""));
+  }
+
+  private Optional<String> findImportUse() {
+    return Optional.ofNullable(job.getRecord().origin())
+        .map(JobRecord.Origin::jobId)
+        .filter(id -> id.startsWith(SavepointOrigin.IMPORT_ID_PREFIX) && !collector.isIndependent())
+        .map(
+            id ->
+                "Keep %s, which the job or a savepoint may still read."
+                    .formatted(JobRecord.getPrefix(id)));
   }
 
   private List<SinkStatus> listSinks(long lagMillis) {

@@ -27,7 +27,8 @@ class LargeCommandTest implements Connection {
   private final WorkerSession session =
       new WorkerSession(
           this,
-          new Report.WorkerHello(1, new WorkerAddress("a", "a", ""), 1, 1, 1 << 30, Map.of(), ""),
+          new Report.WorkerHello(
+              1, 1, new WorkerAddress("a", "a", ""), 1, 1, 1 << 30, Map.of(), ""),
           reports::add);
 
   @Test

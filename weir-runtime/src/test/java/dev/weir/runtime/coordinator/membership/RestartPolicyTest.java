@@ -237,7 +237,8 @@ class RestartPolicyTest {
         };
     return new WorkerSession(
         unusedConnection,
-        new Report.WorkerHello(1, new WorkerAddress(name, name, ""), 1, 1, 1 << 30, Map.of(), ""),
+        new Report.WorkerHello(
+            1, 1, new WorkerAddress(name, name, ""), 1, 1, 1 << 30, Map.of(), ""),
         _ -> {});
   }
 }

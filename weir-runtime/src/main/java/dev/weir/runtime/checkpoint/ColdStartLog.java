@@ -1,0 +1,24 @@
+package dev.weir.runtime.checkpoint;
+
+import java.util.List;
+
+/**
+ * What follows from a job's <em>cold starts</em>, at which no process remembered its previous
+ * attempt. Such a start cannot be told from that of a copy of the metadata. See
+ * journal/cold-starts.md.
+ *
+ * @param attemptTerm the term that has begun the latest attempt, or 0 if it is unknown
+ * @param firstCheckpoint the first number after the latest cold start, or 0
+ * @param startCheckpoints from which recent cold starts have continued, oldest first
+ */
+public record ColdStartLog(
+    long attemptTerm, long firstCheckpoint, List<StartCheckpoint> startCheckpoints) {
+  public static final ColdStartLog EMPTY = new ColdStartLog(0, 0, List.of());
+
+  /** A checkpoint that the original of this record may still need. */
+  public record StartCheckpoint(CheckpointRef checkpoint, long startEpochMillis) {}
+
+  public ColdStartLog withStartCheckpoints(List<StartCheckpoint> newCheckpoints) {
+    return new ColdStartLog(attemptTerm, firstCheckpoint, newCheckpoints);
+  }
+}

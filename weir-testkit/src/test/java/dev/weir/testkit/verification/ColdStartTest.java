@@ -1,0 +1,180 @@
+package dev.weir.testkit.verification;
+
+import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.ColdStartLog;
+import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.platform.MetadataStore;
+import dev.weir.state.Snapshots;
+import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.testkit.simulation.SimulatedCluster;
+import dev.weir.testkit.simulation.SimulatedSink;
+import dev.weir.testkit.simulation.SimulatedSource;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A start of all processes may be that of a copy of the metadata. A failover never is. */
+final class ColdStartTest {
+  private static final String TWO_SINK_JOB = "two-sinks";
+  private static final Duration DELAY = Duration.ofSeconds(30);
+
+  private final CountingCluster run = new CountingCluster(0);
+  private SimulatedSink firstSink;
+  private SimulatedSink secondSink;
+
+  @AfterEach
+  void closeCluster() {
+    run.close();
+  }
+
+  @Test
+  void copyKeepsTheOriginalsCheckpointForALimitedTime() {
+    run.cluster.setSelfContained(false);
+    run.runScript(
+        () -> {
+          long savepoint = run.stopJob();
+          CheckpointRef original = run.readRecord().checkpoints().saved();
+          run.switchCluster(run.createCopy());
+          run.resumeJob();
+          run.sendRequest(
+              control -> control.deleteSavepoint(JOB_NAME, savepoint).thenApply(_ -> true));
+          run.addRandomKeys(20_000, DELAY);
+          run.sleepFor(DELAY.multipliedBy(2));
+          assertThat(isIntact(original)).isTrue();
+
+          JobRecord record = run.readRecord();
+          ColdStartLog.StartCheckpoint expired =
+              new ColdStartLog.StartCheckpoint(
+                  original,
+                  record.coldStarts().startCheckpoints().getFirst().startEpochMillis()
+                      - Duration.ofDays(4).toMillis());
+          restartWithRecord(
+              record.withColdStarts(record.coldStarts().withStartCheckpoints(List.of(expired))));
+          run.sleepFor(DELAY.multipliedBy(2));
+          assertThat(isIntact(original)).isFalse();
+        });
+  }
+
+  @Test
+  void keepsAtMostThreeCheckpointsAndNoneForAFailover() {
+    run.cluster.setSelfContained(false);
+    run.runScript(
+        () -> {
+          for (String node : List.of("coordinator0", "worker0", "coordinator0")) restartNode(node);
+          assertThat(run.readRecord().coldStarts().startCheckpoints()).isEmpty();
+
+          for (int count = 0; count < 5; count++) startCopy(run.createCopy());
+          assertThat(run.readRecord().coldStarts().startCheckpoints()).hasSize(3);
+        });
+  }
+
+  @Test
+  void onlyOneOfTwoCopiesPublishesAlthoughEachReachesAnotherSink() {
+    run.runScript(
+        () -> {
+          startJobWithTwoSinks();
+          SimulatedCluster first = run.createCopy();
+          SimulatedCluster second = run.createCopy();
+          firstSink.setRefusesCommits(true);
+          startCopy(second);
+          second = run.createCopy();
+          firstSink.setRefusesCommits(false);
+          secondSink.setRefusesCommits(true);
+          startCopy(first);
+          secondSink.setRefusesCommits(false);
+          run.sleepFor(DELAY);
+
+          assertThat(getState()).isEqualTo(JobState.RUNNING);
+          assertThat(getLastCheckpoint(secondSink))
+              .isGreaterThanOrEqualTo(getLastCheckpoint(firstSink) - 1);
+          startCopy(second);
+          assertThat(
+                  run.loop.waitUntil(() -> getState() == JobState.HALTED, Duration.ofMinutes(10)))
+              .isTrue();
+        });
+  }
+
+  @Test
+  void secondSinkContinuesThroughAFailoverWhileTheFirstIsDown() {
+    run.runScript(
+        () -> {
+          startJobWithTwoSinks();
+          startCopy(run.createCopy());
+          firstSink.setRefusesCommits(true);
+          restartNode("coordinator0");
+
+          assertThat(getLastCheckpoint(secondSink))
+              .isGreaterThan(getLastCheckpoint(firstSink) + 10);
+        });
+  }
+
+  private void startJobWithTwoSinks() {
+    run.cancelJob();
+    SimulatedSource<Long> source = run.cluster.addSource(false);
+    source.addPartition(
+        CountingCluster.listEntries(0, 1000), Duration.ofMinutes(5).toNanos(), 1000);
+    run.sourcesByName.put("second", source);
+    firstSink = run.addSink("first");
+    secondSink = run.addSink("second");
+    secondSink.setLocation("the second output");
+    run.submitJob(
+        TWO_SINK_JOB,
+        Map.of("output", "first", "second-output", "second", "second-input", "second"),
+        null);
+    run.sleepFor(Duration.ofMillis(5500));
+  }
+
+  private void startCopy(SimulatedCluster copy) {
+    run.switchCluster(copy);
+    run.sleepFor(DELAY);
+  }
+
+  private void restartNode(String name) {
+    run.cluster.crashNode(name, Duration.ofSeconds(1).toNanos());
+    run.sleepFor(DELAY);
+  }
+
+  private void restartWithRecord(JobRecord record) {
+    SimulatedCluster copy = run.createCopy();
+    Map<String, MetadataStore.Entry> entries = new HashMap<>(copy.getMetadata().createBackup());
+    entries.put(
+        JobRecord.getKey(JOB_NAME),
+        new MetadataStore.Entry(JobRecord.FORMAT.encodeDocument(record), 1));
+    copy.getMetadata().restoreBackup(entries);
+    run.switchCluster(copy);
+  }
+
+  private JobState getState() {
+    return new ClusterClient(run.cluster).findJobStatus(TWO_SINK_JOB).orElseThrow().state();
+  }
+
+  private static long getLastCheckpoint(SimulatedSink sink) {
+    return sink.getPublications().getLast().commit().checkpoint();
+  }
+
+  private boolean isIntact(CheckpointRef checkpoint) {
+    ObjectStore objects =
+        run.cluster.getStoredObjects().withPrefix(JobRecord.getPrefix(run.readRecord().id()));
+    try {
+      for (StateHandle handle :
+          CheckpointManifest.FORMAT
+              .readDocument(objects, checkpoint.manifestObject())
+              .streamHandles()
+              .toList()) assertThat(Snapshots.verifySnapshot(objects, handle)).isNotEmpty();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
