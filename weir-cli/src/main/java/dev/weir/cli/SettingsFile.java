@@ -7,6 +7,8 @@ import dev.weir.api.JobArguments;
 import dev.weir.cli.console.Failures;
 import dev.weir.cli.job.JobFlags;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,7 +24,10 @@ import java.util.regex.Pattern;
 final class SettingsFile {
   static final String FLAG = "--settings";
 
-  private static final Pattern LINE_PATTERN = Pattern.compile("([A-Za-z][\\w.-]*)\\s*=\\s*(.*)");
+  private static final Pattern LINE_PATTERN = Pattern.compile("([A-Za-z][\\w.-]*)\\h*=\\h*+(.*)");
+
+  /** Other formats would take a part of such a value for a comment, or its quotes for syntax. */
+  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("(.*\\h)?#.*|([\"']).*\\2");
 
   private SettingsFile() {}
 
@@ -44,13 +49,18 @@ final class SettingsFile {
     Set<String> givenNames = listGivenNames(expanded);
     List<String> lines = readLines(files.getFirst());
     for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).strip();
+      String line = lines.get(index).replaceAll("^\\h++|(?<!\\h)\\h++$", "");
       if (line.isEmpty() || line.startsWith("#")) continue;
       Matcher matcher = LINE_PATTERN.matcher(line);
       if (!matcher.matches() || FLAG.equals("--" + matcher.group(1))) {
         throw new ConfigurationException(
             "Line %d of %s is invalid: expected NAME = VALUE, where NAME is a flag without its dashes"
                 .formatted(index + 1, files.getFirst()));
+      }
+      if (AMBIGUOUS_VALUE.matcher(matcher.group(2)).matches()) {
+        throw new ConfigurationException(
+            "Line %d of %s has a comment after its name, or quotes around its value. Give a comment its own line, and remove the quotes; if they belong to the value, pass --%s on the command line."
+                .formatted(index + 1, files.getFirst(), matcher.group(1)));
       }
       if (!givenNames.contains(JobFlags.resolveName(matcher.group(1), matcher.group(2))))
         expanded.add("--" + matcher.group(1) + "=" + matcher.group(2));
@@ -79,8 +89,12 @@ final class SettingsFile {
 
   private static List<String> readLines(String file) {
     try {
-      String text = new String(JobArguments.readLocalFile(Path.of(file)), UTF_8);
+      ByteBuffer bytes = ByteBuffer.wrap(JobArguments.readLocalFile(Path.of(file)));
+      String text = UTF_8.newDecoder().decode(bytes).toString();
       return text.replaceFirst("^\uFEFF", "").lines().toList();
+    } catch (CharacterCodingException exception) {
+      throw new ConfigurationException(
+          "%s=%s is not UTF-8; save it with that encoding".formatted(FLAG, file), exception);
     } catch (IOException exception) {
       throw new ConfigurationException(
           "Cannot read %s=%s: %s".formatted(FLAG, file, Failures.describeFailure(exception)),

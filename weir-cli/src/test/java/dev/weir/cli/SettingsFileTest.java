@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -40,6 +41,23 @@ class SettingsFileTest {
     String expected = expectedAddition == null ? given : given + " " + expectedAddition;
     assertThat(SettingsFile.expandArguments(List.of((given + " --settings=" + file).split(" "))))
         .containsExactly(expected.split(" "));
+  }
+
+  @Test
+  void refusesValueThatHasAnotherReading() throws IOException {
+    Path file = directory.resolve("a");
+    for (String value : List.of("Berlin  # the pilot", "# none", "\"Berlin\"", "'Berlin'")) {
+      Files.writeString(file, "city = " + value);
+      assertThatThrownBy(() -> SettingsFile.expandArguments(List.of("--settings=" + file)))
+          .hasMessageContaining("pass --city on the command line");
+    }
+    Files.writeString(file, "city = München", StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> SettingsFile.expandArguments(List.of("--settings=" + file)))
+        .hasMessageContaining("is not UTF-8");
+
+    Files.writeString(file, "city\u00a0=\u00a0München#2 \"Ost\"\u00a0");
+    assertThat(SettingsFile.expandArguments(List.of("--settings=" + file)))
+        .containsExactly("--city=München#2 \"Ost\"");
   }
 
   @Test

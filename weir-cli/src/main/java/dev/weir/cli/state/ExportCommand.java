@@ -14,6 +14,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.concurrent.ParallelCalls;
 import dev.weir.runtime.control.CheckpointLocation;
 import dev.weir.runtime.control.JobStatus;
+import dev.weir.runtime.migration.ShapeMigration;
 import dev.weir.runtime.read.StateJson;
 import dev.weir.state.KeyGroups;
 import dev.weir.state.Snapshots;
@@ -150,8 +151,16 @@ final class ExportCommand extends CheckpointCommand {
   }
 
   @Override
-  Result readCheckpoint(SavedCheckpoint checkpoint) throws IOException {
-    CheckpointManifest manifest = checkpoint.manifest();
+  Result readCheckpoint(SavedCheckpoint saved) throws IOException {
+    CheckpointManifest manifest =
+        ShapeMigration.completeStates(saved.manifest(), saved.jobObjects());
+    SavedCheckpoint checkpoint =
+        new SavedCheckpoint(
+            saved.definition(),
+            manifest,
+            saved.unpublishedManifests(),
+            saved.objects(),
+            saved.jobObjects());
     ExportDirectory directory = getDirectory();
     directory.storeManifest(manifest);
     boolean isComplete =

@@ -11,6 +11,7 @@ import dev.weir.runtime.storage.DurableFiles;
 import dev.weir.state.StateHandle;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -134,6 +137,21 @@ record ExportDirectory(Path path) {
           "%s has format_version=%d; expected %d"
               .formatted(getSummaryFile(), version, Summary.VERSION));
     return readManifest();
+  }
+
+  /** Refuses a file with rows that an import would not read. */
+  void checkNoAddedParts(CheckpointManifest manifest) throws IOException {
+    Set<Path> parts = listParts(manifest).stream().map(Part::file).collect(Collectors.toSet());
+    try (Stream<Path> files = Files.walk(path, 2, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file : files.toList()) {
+        if (String.valueOf(file.getFileName()).matches("[^._].*\\.jsonl(\\.gz)?")
+            && !parts.contains(file))
+          throw new CommandException(
+              ExitCode.REFUSED,
+              "%s is no part of the export, so its rows would not be imported. Put them into one of the function's part-NNNN.jsonl.gz files, and remove it."
+                  .formatted(file));
+      }
+    }
   }
 
   private CheckpointManifest readManifest() throws IOException {

@@ -181,6 +181,7 @@ final class ImportCommand implements Callable<Integer> {
             "--watermark cannot be given with --export, which has one");
       ExportDirectory export = new ExportDirectory(exportPath.toAbsolutePath());
       CheckpointManifest exported = export.readCompleteManifest();
+      export.checkNoAddedParts(exported);
       arguments = arguments.withSavedParameters(exported.shape().parameters().keySet());
       ExecutionPlan execution = new ExecutionPlan(job.buildPipeline(arguments).buildGraph());
       template =

@@ -69,12 +69,14 @@ class EntryJsonTest {
   @Test
   void writesStoredBytesIfLaterCodeHasOtherTypes() throws IOException {
     Codec<Point> savedCodec = Codecs.forRecord(Point.class);
-    EntryJson json = createJson(savedCodec, savedCodec.getSchema(), "long");
+    EntryJson json = createJson(Codecs.forRecord(Ratio.class), savedCodec.getSchema(), "long");
     StateEntry entry =
         new StateEntry(
             "s", encodeValue(1L, Codecs.LONG), null, null, encodeValue(new Point(1), savedCodec));
 
-    assertThat(writeRow(entry, json)).contains("key_base64").doesNotContain("_text");
+    assertThat(writeRow(entry, json))
+        .contains("key_base64", "value_base64")
+        .doesNotContain("_text");
   }
 
   @Test

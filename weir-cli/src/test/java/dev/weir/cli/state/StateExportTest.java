@@ -11,6 +11,11 @@ import dev.weir.cli.testing.CountingJobFiles;
 import dev.weir.cli.testing.OutputRows;
 import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
+import dev.weir.runtime.checkpoint.CheckpointManifest;
+import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.storage.ObjectStores;
+import dev.weir.state.storage.ObjectInfo;
+import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,6 +25,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -102,6 +109,11 @@ class StateExportTest extends ProcessTest {
     String text = readPart(part);
     String balance = "{\"state\":\"balance\",\"key\":\"small\",\"value\":7}";
     assertThat(text).contains(balance).doesNotContain("owners");
+    Path addedPart = Files.writeString(part.resolveSibling("corrections.jsonl"), balance);
+    weir.tryCommand(
+            "state import%s --snapshots other --name b --export export".formatted(haltingFlags))
+        .assertFailure(3, "corrections.jsonl is no part of the export");
+    Files.delete(addedPart);
     String importCommand =
         "state import%s --snapshots cluster/snapshots --name b --export export"
             .formatted(haltingFlags);
@@ -121,6 +133,43 @@ class StateExportTest extends ProcessTest {
         .containsExactlyInAnyOrder(
             "small 71 {CASH=7} [7] 7",
             "large 124750 {CARD=499} %s null".formatted(LongStream.range(0, 500).boxed().toList()));
+  }
+
+  /** A job that ran through a change of release has kept the previous release's shape. */
+  @Test
+  void exportsStateThatAnEarlierManifestDoesNotList() throws Exception {
+    weir.runCommand(
+        "run meter --directory state --output output --bounded --input generate://?meters=5&rounds=4&partitions=1");
+    try (ObjectStore store =
+        ObjectStores.openStore(directory.resolve("state/snapshots").toString())) {
+      for (ObjectInfo object : store.listObjects("jobs/")) {
+        if (!object.name().contains("manifest")) continue;
+        CheckpointManifest manifest = CheckpointManifest.FORMAT.readDocument(store, object.name());
+        Map<String, JobShape.OperatorShape> shapes = new TreeMap<>(manifest.shape().operators());
+        JobShape.OperatorShape meters = shapes.get("meters");
+        Map<String, JobShape.StateShape> states = new TreeMap<>(meters.states());
+        states.remove("latest");
+        shapes.put(
+            "meters",
+            new JobShape.OperatorShape(meters.keySchema(), states, Map.of(), /* settings= */ null));
+        Files.write(
+            directory.resolve("state/snapshots").resolve(object.name()),
+            CheckpointManifest.FORMAT.encodeDocument(
+                new CheckpointManifest(
+                    manifest.jobId(),
+                    manifest.checkpoint(),
+                    manifest.checkpointId(),
+                    manifest.shape().withOperators(shapes),
+                    manifest.sources(),
+                    manifest.operators(),
+                    manifest.output(),
+                    manifest.replacedSources())));
+      }
+    }
+
+    weir.runCommand("state export meter --directory state --output export");
+
+    assertThat(readExport("export")).filteredOn(row -> row.contains("\"latest\"")).hasSize(5);
   }
 
   @Test

@@ -103,16 +103,15 @@ public record JobShape(
         Objects.requireNonNull(
             Objects.requireNonNull(operators.get(functionName)).states().get(stateName));
     Expiry expiry = new Expiry(Objects.requireNonNull(state.expiry()).retentionMillis(), time);
-    return withState(
-        functionName, stateName, new StateShape(state.kind(), state.valueSchema(), expiry));
-  }
-
-  public JobShape withState(String functionName, String stateName, StateShape state) {
     OperatorShape function = Objects.requireNonNull(operators.get(functionName));
     Map<String, StateShape> states = new TreeMap<>(function.states());
-    states.put(stateName, state);
+    states.put(stateName, new StateShape(state.kind(), state.valueSchema(), expiry));
     Map<String, OperatorShape> newOperators = new TreeMap<>(operators);
     newOperators.put(functionName, function.withStates(states));
+    return withOperators(newOperators);
+  }
+
+  public JobShape withOperators(Map<String, OperatorShape> newOperators) {
     return copyShape(newOperators, shardCounts, output, offsetBase);
   }
 

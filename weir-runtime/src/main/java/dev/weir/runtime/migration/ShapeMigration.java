@@ -110,6 +110,22 @@ public final class ShapeMigration {
         manifest.replacedSources());
   }
 
+  /** Returns {@code manifest} with every state that its roots have, which needs no job code. */
+  public static CheckpointManifest completeStates(CheckpointManifest manifest, ObjectStore objects)
+      throws IOException {
+    Map<String, JobShape.OperatorShape> operators = new TreeMap<>(manifest.shape().operators());
+    completeShapes(manifest, objects, operators);
+    return new CheckpointManifest(
+        manifest.jobId(),
+        manifest.checkpoint(),
+        manifest.checkpointId(),
+        manifest.shape().withOperators(operators),
+        manifest.sources(),
+        manifest.operators(),
+        manifest.output(),
+        manifest.replacedSources());
+  }
+
   private static void addSettings(
       Map<String, JobShape.OperatorShape> shapes,
       String name,

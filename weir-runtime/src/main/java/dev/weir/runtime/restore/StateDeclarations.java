@@ -106,12 +106,15 @@ public final class StateDeclarations implements StateRegistry, OperatorSettings 
         });
   }
 
+  /** Omits a state whose declaration cannot read what was saved under its name. */
   public Map<String, StateCodecs> listCodecs() {
     Map<String, StateCodecs> codecsByName = new TreeMap<>();
     declarations.forEach(
-        (name, declaration) ->
+        (name, declaration) -> {
+          if (savedShape == null || findMismatch(name, declaration, savedShape) == null)
             codecsByName.put(
-                name, new StateCodecs(declaration.keyCodec(), declaration.valueCodec())));
+                name, new StateCodecs(declaration.keyCodec(), declaration.valueCodec()));
+        });
     return codecsByName;
   }
 
@@ -230,31 +233,38 @@ public final class StateDeclarations implements StateRegistry, OperatorSettings 
                     "The function %s no longer declares its saved state %s, which would be lost. To delete it, call dropState(\"%s\") on the StateRegistry, or add --drop-saved %s/%s."
                         .formatted(node.name(), name, name, node.name(), name));
               }
-              Codec<?> keyCodec = declaration.keyCodec();
-              String savedKeySchema = savedSchemas.mapKeySchemas().get(name);
-              boolean isSameKind =
-                  (keyCodec == null || savedKeySchema == null)
-                      ? declaration.kind().equals(state.kind())
-                      : keyCodec.canReadKeySchema(savedKeySchema);
-              if (!isSameKind || !declaration.valueCodec().canReadSchema(state.valueSchema())) {
-                throw new ConfigurationException(
-                    "The state %s of the function %s was saved as %s: %s, and cannot be read as %s: %s"
-                        .formatted(
-                            name,
-                            node.name(),
-                            state.kind(),
-                            state.valueSchema(),
-                            declaration.kind(),
-                            declaration.valueCodec().getSchema()));
-              }
-              for (String schema : saved.listValueSchemas(name)) {
-                if (declaration.valueCodec().canReadSchema(schema)) continue;
-                throw new ConfigurationException(
-                    "The state %s of the function %s may still have values that an earlier version saved as %s, which cannot be read as %s. A codec must read every schema that its state has had."
-                        .formatted(
-                            name, node.name(), schema, declaration.valueCodec().getSchema()));
-              }
+              String mismatch = findMismatch(name, declaration, saved);
+              if (mismatch != null) throw new ConfigurationException(mismatch);
             });
+  }
+
+  /** Returns why {@code declaration} cannot read the saved state {@code name}, or null. */
+  private @Nullable String findMismatch(
+      String name, Declaration declaration, JobShape.OperatorShape saved) {
+    JobShape.StateShape state = saved.states().get(name);
+    if (state == null) return null;
+    Codec<?> keyCodec = declaration.keyCodec();
+    String savedKeySchema = savedSchemas.mapKeySchemas().get(name);
+    boolean isSameKind =
+        (keyCodec == null || savedKeySchema == null)
+            ? declaration.kind().equals(state.kind())
+            : keyCodec.canReadKeySchema(savedKeySchema);
+    if (!isSameKind || !declaration.valueCodec().canReadSchema(state.valueSchema())) {
+      return "The state %s of the function %s was saved as %s: %s, and cannot be read as %s: %s"
+          .formatted(
+              name,
+              node.name(),
+              state.kind(),
+              state.valueSchema(),
+              declaration.kind(),
+              declaration.valueCodec().getSchema());
+    }
+    for (String schema : saved.listValueSchemas(name)) {
+      if (declaration.valueCodec().canReadSchema(schema)) continue;
+      return "The state %s of the function %s may still have values that an earlier version saved as %s, which cannot be read as %s. A codec must read every schema that its state has had."
+          .formatted(name, node.name(), schema, declaration.valueCodec().getSchema());
+    }
+    return null;
   }
 
   private void checkSettings(Map<String, String> savedSettings) {
