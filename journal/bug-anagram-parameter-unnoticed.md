@@ -8,7 +8,7 @@
 **Cause.** To [ignore the order of sets](bug-parameter-text-differs-between-processes.md), the comparison sorted the characters of each `toString`.
 
 **Fix.** A fingerprint of the parsed value is saved among the parameter texts (`ParameterFingerprint`). It follows lists, maps, sets and records, and ignores only the order of sets and maps.
-Two values whose `toString` differs need the same fingerprint. Any other class may print a set, so its words are compared in any order: exchanged fields of such a class still go unnoticed.
+Two values whose `toString` differs need the same fingerprint. Any other class may print a set, so its words are compared in any order: exchanged fields of such a class went unnoticed until [a later fix](bug-exchanged-parameter-fields.md).
 
 **Rejected.** Parsing the `toString`: a list looks like a set, and an element may contain brackets.
 

@@ -61,6 +61,21 @@ class ResumeCheckTest extends ProcessTest {
   }
 
   @Test
+  void checksNewOptionsOfOneOfSeveralSinks() throws Exception {
+    try (PostgresServer server = PostgresServer.start()) {
+      weir.addEnvironment(Map.of("PGPASSWORD", server.getPassword()));
+      String command =
+          RUN
+              + "bills --output billing=postgresql://%s@127.0.0.1:%d/postgres"
+                  .formatted(server.getUser(), server.getPort());
+      assertThat(weir.tryCommand(command).exitCode()).isEqualTo(6);
+
+      weir.tryCommand(command + "?writers=8" + DECISION).assertFailure(3, "writers");
+      weir.runCommand(command + DECISION);
+    }
+  }
+
+  @Test
   void refusesMissingPostgresTableUntilItIsCreated() throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Connection connection =

@@ -12,6 +12,7 @@ import dev.weir.api.Aggregates;
 import dev.weir.api.DistinctValues;
 import dev.weir.api.JobArguments;
 import dev.weir.api.KeyedFunction;
+import dev.weir.api.KeyedStream;
 import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
 import dev.weir.api.codec.Codecs;
@@ -79,6 +80,26 @@ final class ContinuedStateTest {
           run.upgradeJob(createVersion("new"));
 
           assertThat(readKey(7)).contains("\"value\":[700,700]");
+        });
+  }
+
+  @Test
+  void readWaitsWhilePublishedStateBelongsToDroppedFunction() {
+    run.runScript(
+        this::buildReplacingJob,
+        () -> {
+          run.addPartition(numbers, List.of(7L));
+          run.submitJob(createVersion("old"));
+          run.stopJob("job");
+          run.getSink("main").setRefusesCommits(true);
+          run.submitJob(createVersion("none").withDroppedNames(List.of("sum")));
+          run.cancelJob("job");
+          run.submitJob(createVersion("new"));
+
+          assertThat(sendRead(7)).isNotInstanceOf(ReadResult.Answer.class);
+          run.getSink("main").setRefusesCommits(false);
+          for (int count = 0; count < 6; count++) run.waitForOutput();
+          assertThat(readKey(7)).contains("\"value\":null");
         });
   }
 
@@ -199,9 +220,13 @@ final class ContinuedStateTest {
     return new TableChange<>(1L, new Amount(amount));
   }
 
-  private String readKey(long key) {
+  private ReadResult sendRead(long key) {
     ReadCall call = new ReadCall("job", "sum", Long.toString(key), null, 0, null);
-    ReadResult result = new ReadClient(run.cluster).readState("worker0", call).orElseThrow();
+    return new ReadClient(run.cluster).readState("worker0", call).orElseThrow();
+  }
+
+  private String readKey(long key) {
+    ReadResult result = sendRead(key);
     assertThat(result).isInstanceOf(ReadResult.Answer.class);
     return new String(((ReadResult.Answer) result).json(), UTF_8);
   }
@@ -298,6 +323,34 @@ final class ContinuedStateTest {
       history.putValue(1, number);
       context.emitRecord(number);
     };
+  }
+
+  /** The new version stores a double under the names of the old version's long. */
+  private Pipeline buildReplacingJob(JobArguments arguments) {
+    String version = arguments.getRequiredSetting("version");
+    Pipeline pipeline = new Pipeline(run.getSink("main"));
+    var stream = pipeline.readSource("numbers", numbers);
+    stream.mapRecords(Amount::new).writeAppends("log", Amount.class);
+    var keyed = stream.partitionByKey(number -> number, Long.class, Long.class);
+    if (version.equals("old")) addReadFunction(keyed, Long.class, 7L);
+    if (version.equals("new")) addReadFunction(keyed, Double.class, 7.0);
+    return pipeline;
+  }
+
+  private static <V> void addReadFunction(KeyedStream<Long, Long> keyed, Class<V> type, V value) {
+    keyed
+        .declareRead(
+            "sum",
+            registry -> {
+              ValueState<V> state = registry.declareValueState("total", type);
+              return _ -> state.getValue();
+            })
+        .<Long>applyFunction(
+            "sum",
+            registry -> {
+              ValueState<V> state = registry.declareValueState("total", type);
+              return (_, _) -> state.setValue(value);
+            });
   }
 
   private Pipeline buildDistinctJob(JobArguments arguments) {

@@ -123,6 +123,7 @@ final class JobReads {
     CheckpointManifest saved = findManifest(record.checkpoints().saved());
     content = null;
     if (published == null || saved == null || findRoutes().isEmpty()) return;
+    if (!StateCompatibility.canReadState(saved.shape(), published.shape())) return;
     ReadPlan plan =
         new ReadPlan(
             record.id(),

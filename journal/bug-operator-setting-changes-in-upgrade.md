@@ -1,0 +1,13 @@
+# A minimum became a maximum in an upgrade
+
+**Found by** an independent test of operators.
+
+**How it showed.** The table mixed both (`operators/minimum-becomes-maximum-in-upgrade`). The same held for the retention of `deduplicateRecords`.
+
+**Cause.** No schema had these settings.
+
+**Fix.** A built-in operator declares them (`OperatorSettings`), and the manifest saves them. For an earlier manifest they come from the job's previous jar. Changing the schemas instead would have refused every saved job.
+
+**Cost.** A savepoint of an earlier release has no settings to compare; `--functions-unchanged` then covers the aggregates, and nothing the retention.
+
+**Test.** `SavedStateAdmissionTest`.
