@@ -536,7 +536,9 @@ public final class JobController implements AttemptListener {
   public void handleNewPartition() {
     // An attempt may find the partition during its restore; that recovery keeps its cause.
     if (job.history().findOpenRecovery().isEmpty())
-      job.history().recordRestart("The input has a new partition", true);
+      job.history()
+          .recordRestart(
+              "The input has a new partition, or an earlier release saved the job", true);
     Preparation preparation =
         new Preparation(
             this, new JobSpec.Target(job.getConfiguration(), false, null, List.of()), false);
