@@ -39,7 +39,10 @@ public record MeterParameters(
         idleTimeout.equals(OFF) ? null : Durations.parseDuration(idleTimeout),
         FeederLimits.parseArguments(arguments),
         arguments.getAddedParameter(
-            "heartbeat-fields", NONE, NONE, MeterParameters::parseFieldNames));
+            "heartbeat-fields",
+            NONE,
+            StrictHeartbeatFormat.UNDECIDED,
+            MeterParameters::parseFieldNames));
   }
 
   private static List<String> parseFieldNames(String text) {

@@ -1,5 +1,6 @@
 package dev.weir.meter;
 
+import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -13,6 +14,9 @@ import java.util.TreeMap;
  * field under another name, or an envelope.
  */
 final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
+  /** The value of {@code --heartbeat-fields} in a job that was saved without it. */
+  static final String UNDECIDED = "?";
+
   private final InputFormat<InputRecord> format;
 
   /** Negative if {@code format} reads only heartbeats. */
@@ -30,6 +34,10 @@ final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
   @Override
   public InputRecord decodeFields(FieldValues fields) throws InvalidRecordException {
     if (meterIdIndex < 0 || !fields.hasString(meterIdIndex)) checkFurtherFields(fields);
+    return decodeRecord(fields);
+  }
+
+  private InputRecord decodeRecord(FieldValues fields) throws InvalidRecordException {
     InputRecord record = format.decodeFields(fields);
     if (record instanceof Heartbeat heartbeat) checkNoNull(fields, heartbeat);
     return record;
@@ -38,9 +46,17 @@ final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
   private void checkFurtherFields(FieldValues fields) throws InvalidRecordException {
     String name = fields.findUnknownField(declaredFields).orElse(null);
     if (name != null) {
-      throw new InvalidRecordException(
+      String cause =
           "meter_id is absent, and the field %.64s is not in --heartbeat-fields, so this may be a reading under other names or in an envelope"
-              .formatted(name.replaceAll("[^\\p{L}\\p{N}\\p{P} ]", "?")));
+              .formatted(name.replaceAll("[^\\p{L}\\p{N}\\p{P} ]", "?"));
+      // Such a job has taken these records for heartbeats, and its clocks may depend on them.
+      if (declaredFields.contains(UNDECIDED)
+          && !fields.hasUnknownStructure()
+          && decodeRecord(fields) instanceof Heartbeat)
+        throw new AmbiguousRecordException(
+            cause
+                + "; upgrade the job with --heartbeat-fields and the further fields of its heartbeats, or with --heartbeat-fields none to reject such records");
+      throw new InvalidRecordException(cause);
     }
     List<String> names = getFieldNames();
     for (int index = 0; index < names.size(); index++) {

@@ -115,6 +115,27 @@ final class MeterUpgradeTest {
     }
   }
 
+  @Test
+  void haltsEarlierJobAtFurtherHeartbeatFieldUntilItIsDeclared() throws Exception {
+    StoredFormatTest.extractArchive(
+        StoredJob.FIXTURE_DIRECTORY.resolve("manifest-8").resolve(Kind.SAVEPOINT.getArchiveName()),
+        directory);
+    try (StoredJob job = new StoredJob(Kind.SAVEPOINT, directory)) {
+      recordCount = SECOND_HALT_OFFSET + 2;
+      List<String> lines = Files.readAllLines(job.getReadingsFile());
+      long now = findLatestReceivedAt(lines.subList(SECOND_HALT_OFFSET - 50, SECOND_HALT_OFFSET));
+      job.produceRecords(List.of(formatHeartbeat(now).replace("}", ",\"trace_id\":\"a\"}")));
+
+      try (WeirProcess process = job.startJob()) {
+        process.waitForExit().assertFailure("upgrade the job with --heartbeat-fields");
+      }
+      job.runUntilPublished(recordCount, "--upgrade", "--heartbeat-fields=trace_id");
+
+      assertThat(readValues(RowStream.REJECTED))
+          .noneMatch(row -> row.startsWith("0 " + (SECOND_HALT_OFFSET + 1) + " "));
+    }
+  }
+
   private void publishRecords(StoredJob job, List<?> flags, String... lines) throws Exception {
     job.produceRecords(List.of(lines));
     recordCount += lines.length;

@@ -138,8 +138,8 @@ class StateExportTest extends ProcessTest {
   /** A job that ran through a change of release has kept the previous release's shape. */
   @Test
   void exportsStateThatAnEarlierManifestDoesNotList() throws Exception {
-    weir.runCommand(
-        "run meter --directory state --output output --bounded --input generate://?meters=5&rounds=4&partitions=1");
+    weir.runCommand("generate --meters 5 --rounds 4 --partitions 1 --output readings");
+    weir.runCommand("run meter --directory state --output output --input readings");
     try (ObjectStore store =
         ObjectStores.openStore(directory.resolve("state/snapshots").toString())) {
       for (ObjectInfo object : store.listObjects("jobs/")) {
