@@ -19,7 +19,7 @@ Four misuses of the API gave wrong rows with exit code 0. The rule: a misuse giv
 | Choose the column by name and type, and compare each row | Chosen for a stream of one keyed function. All other streams get the shuffle |
 
 Wrong guess: that key columns nearly always hold the function's key in its own type. The project's own tests had a long column for a `String` key, a time
-column for a long key, and many ids from one key. So values are compared as text, and `writeUpsertsByDerivedKey` declares the rest. Nothing checks that declaration.
+column for a long key, and many ids from one key. So values are compared as text, and `writeUpsertsByDerivedKey` declares the rest. That call now shuffles; see `bug-derived-key-declaration-unchecked.md`.
 
 ## Not checkable
 

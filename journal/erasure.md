@@ -1,5 +1,7 @@
 # Erasing one key
 
+The gate, the refusals and the removal of old tables have since changed: see `bug-erasure-*.md` and `bug-backup-after-erasure-keeps-value.md`.
+
 **Problem.** An operator could only overwrite a meter's 3,360 windows with zeros, and its bills stayed in the sinks.
 
 **Rule.** An erasure is a pending `JobSpec`. Each trigger carries it, the owning task applies it before it freezes its state, and the write that saves the checkpoint also writes the outcome.

@@ -209,7 +209,7 @@ public sealed class ChangeStream<K, V> permits SourceChangeStream {
     partitionChanges()
         .applyFunction(name + "-output", registry -> new OutputFunction<>(registry, codecs))
         .mapRecords(formats::checkChange)
-        .writeUpsertsByDerivedKey(name, formats.createFormat(), formats.listKeyColumns());
+        .writeUncheckedUpserts(name, formats.createFormat(), formats.listKeyColumns());
   }
 
   private KeyedStream<K, TableChange<K, V>> partitionChanges() {

@@ -232,21 +232,21 @@ public sealed class DataStream<T>
   }
 
   /**
-   * Like {@link #writeUpserts}, with no check and no shuffle. The caller declares that the {@code
-   * keyColumns} determine the key of the one keyed function that the stream comes from.
+   * Equals {@link #writeShuffledUpserts}. No task can check that the {@code keyColumns} determine
+   * the key of the function that the stream comes from, so the engine does not rely on that.
    */
   public void writeUpsertsByDerivedKey(String name, RowFormat<T> format, String... keyColumns) {
-    if (!pipeline.hasOneKeyedOrigin(ports)) {
-      throw new ConfigurationException(
-          "The upsert stream %s does not come from one keyed function; call writeUpserts instead of writeUpsertsByDerivedKey"
-              .formatted(name));
-    }
-    pipeline.addNode(new OutputNode<>(ports, createUpsertSchema(name, format, keyColumns)));
+    writeShuffledUpserts(name, format, keyColumns);
   }
 
   /** Writes upserts by a derived key in the format of {@link RowFormat#forRecord}. */
   public void writeUpsertsByDerivedKey(String name, Class<T> recordType, String... keyColumns) {
-    writeUpsertsByDerivedKey(name, deriveRowFormat(recordType), keyColumns);
+    writeShuffledUpserts(name, recordType, keyColumns);
+  }
+
+  /** For an operator whose {@code keyColumns} hold its key by construction. */
+  void writeUncheckedUpserts(String name, RowFormat<T> format, String... keyColumns) {
+    pipeline.addNode(new OutputNode<>(ports, createUpsertSchema(name, format, keyColumns)));
   }
 
   private OutputSchema<T> createUpsertSchema(

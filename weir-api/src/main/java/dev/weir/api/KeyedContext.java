@@ -31,4 +31,11 @@ public interface KeyedContext<K, R> extends RecordContext<R> {
    * call will not see state that the function discards now, so emit the rows of that state first.
    */
   boolean isSavedKeyPending();
+
+  /**
+   * Runs {@code action} once the engine has removed the key's state and timers, so that what it
+   * stores remains, such as a time up to which records are repetitions. Only {@link
+   * KeyedFunction#processErasure} may call this.
+   */
+  void runAfterErasure(Runnable action);
 }

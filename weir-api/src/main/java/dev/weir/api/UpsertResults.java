@@ -37,7 +37,7 @@ public final class UpsertResults<T, R> {
     rows.writeUpserts(name, rowType, keyColumns);
   }
 
-  /** Writes the rows. The caller declares that the {@code keyColumns} determine the group's key. */
+  /** Writes the rows by any {@code keyColumns}, at the cost of a shuffle by them. */
   public void writeUpsertsByDerivedKey(String name, RowFormat<R> format, String... keyColumns) {
     rows.writeUpsertsByDerivedKey(name, format, keyColumns);
   }

@@ -111,6 +111,17 @@ final class UpsertKeyTest {
   }
 
   @Test
+  void doesNotTrustAFalseDeclarationOfADerivedKey() {
+    assertLatestOrders(
+        createHarness(
+                1,
+                orders ->
+                    copyByKey(orders, Order::id, Long.class)
+                        .writeUpsertsByDerivedKey("latest", Order.class, "customer"))
+            .runJob());
+  }
+
+  @Test
   void shufflesRowsOfSource() {
     Consumer<DataStream<Order>> writer =
         orders -> orders.writeUpserts("latest", Order.class, "customer");

@@ -33,6 +33,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   private final OpenWindows openWindows;
   private final TimeMapState<Window> closedWindows;
   private final TimeMapState<BillingTotals> earlierPeriods;
+  private final ErasureMark erasureMark;
   private final TariffCalendar calendar;
 
   MeterFunction(StateRegistry registry, MeterParameters parameters) {
@@ -51,6 +52,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
             registry.declareTimeMapState(
                 "earlier-periods", Codecs.forCompactRecord(BillingTotals.class), TOTALS_RETENTION));
     FirstStateFormat.migrateMeters(registry, meterState, openWindows);
+    erasureMark = new ErasureMark(registry, retention);
     calendar = new TariffCalendar(parameters.timeZone());
   }
 
@@ -66,14 +68,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   @Override
   public void processRecord(Reading reading, KeyedContext<Long, FeederEnergy> context) {
     Tariff tariff = calendar.getTariff(reading.timestamp());
-    boolean isAccepted =
-        addUsualReading(reading, tariff, context)
-            || (advanceState(reading, tariff, context) && addUsualReading(reading, tariff, context))
-            || addOtherReading(reading, tariff, context);
-    if (!isAccepted) {
-      RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
+    if (!addUsualReading(reading, tariff, context) && !addUnusualReading(reading, tariff, context))
       return;
-    }
     long windowStart = reading.computeWindowEnd() - Intervals.WINDOW_MILLIS;
     if (context.getJobWatermark() >= windowStart
         && context.getJobWatermark() < windowStart + Intervals.MINUTE_MILLIS
@@ -86,8 +82,26 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     }
   }
 
+  /** Returns false if it has rejected the reading. A usual one never has an erased window. */
+  private boolean addUnusualReading(Reading reading, Tariff tariff, KeyedContext<Long, ?> context) {
+    if (erasureMark.coversWindow(reading.computeWindowIndex())) {
+      RejectedRow.rejectReading(reading, RejectedRow.Reason.ERASED, context);
+      return false;
+    }
+    boolean isAccepted =
+        (advanceState(reading, tariff, context) && addUsualReading(reading, tariff, context))
+            || addOtherReading(reading, tariff, context);
+    if (!isAccepted) RejectedRow.rejectReading(reading, RejectedRow.Reason.DUPLICATE, context);
+    return isAccepted;
+  }
+
   @Override
-  public void processTimer(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
+  public void processTimer(long timestamp, KeyedContext<Long, FeederEnergy> context) {
+    if (ErasureMark.isExpiryTime(timestamp)) erasureMark.processTimer(timestamp, context);
+    else processWindowEnd(timestamp, context);
+  }
+
+  private void processWindowEnd(long windowEnd, KeyedContext<Long, FeederEnergy> context) {
     int windowIndex = Intervals.computeWindowIndex(windowEnd - 1);
     int latestIndex = meterState.getValueOrDefault(MeterState.INITIAL).windowIndex();
     if (windowIndex == latestIndex - 1) {
@@ -114,6 +128,10 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   /** Deletes the bill of every period up to the latest, because an earlier release expired some. */
   @Override
   public void processErasure(KeyedContext<Long, FeederEnergy> context) {
+    MeterState state = getState();
+    // An import leaves an empty window after the last one that it kept.
+    erasureMark.keepThroughErasure(
+        state.windowIndex() - (state.window().isEmpty() ? 1 : 0), context);
     if (meterState.getValue() == null) return;
     for (int index = getState().billing().periodIndex(); index >= 0; index--)
       context.emitRecord(

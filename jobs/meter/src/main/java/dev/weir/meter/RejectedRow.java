@@ -14,6 +14,7 @@ public record RejectedRow(int partition, long offset, String reason, String deta
   public enum Reason {
     FUTURE("future", "timestamp is more than 5 minutes after received_at"),
     EXPIRED("expired", "the window is older than the retention"),
+    ERASED("expired", "the meter was erased with this window or a later one"),
     DUPLICATE("duplicate", "the meter already has a reading with this timestamp");
 
     private final String label;

@@ -362,6 +362,32 @@ class MeterFunctionTest {
         .contains("1999-12", "2026-06", "2027-01");
   }
 
+  @Test
+  void rejectsReadingsOfErasedWindowsUntilTheyExpire() {
+    long next = START + Intervals.WINDOW_MILLIS;
+    task.processReading(START, START);
+    task.eraseMeter();
+    task.eraseMeter();
+    assertThat(task.encodedValues).containsOnlyKeys("erased-window0");
+
+    task.processReading(START, START);
+    task.processReading(next, next);
+    task.processReading(START - 15_000, next);
+    task.runCheckpointCallback();
+    task.fireTimers(next + Duration.ofDays(35).toMillis() - 1);
+
+    assertThat(task.selectRows(RejectedRow.class))
+        .extracting(RejectedRow::reason)
+        .containsExactly("expired", "expired");
+    assertThat(task.selectRows(UsageRow.class))
+        .extracting(UsageRow::windowStart)
+        .containsExactly(next);
+    assertThat(task.selectRows(BillingRow.class).getLast().readingCount()).isEqualTo(1);
+    assertThat(task.encodedValues).containsKey("erased-window0");
+    task.fireTimers(next + Duration.ofDays(35).toMillis() + 1);
+    assertThat(task.encodedValues).doesNotContainKey("erased-window0");
+  }
+
   /** Runs the function for meter 1, with state that passes through its codecs. */
   private static final class OneMeterTask
       implements StateRegistry, KeyedContext<Long, FeederEnergy> {
@@ -376,6 +402,7 @@ class MeterFunctionTest {
     private long jobWatermark = Long.MIN_VALUE;
     private int maxValueLength;
     private boolean isMarked;
+    private Runnable actionAfterErasure = () -> {};
 
     OneMeterTask() {
       this(Map.of());
@@ -404,6 +431,20 @@ class MeterFunctionTest {
       watermark = Math.max(recordWatermark, jobWatermark);
       migrations.forEach(Runnable::run);
       function.processRecord(new Reading(1, 1, timestamp, timestamp, energyMilliwh), this);
+    }
+
+    void eraseMeter() {
+      function.processErasure(this);
+      encodedValues.clear();
+      mapEntries.clear();
+      timers.clear();
+      isMarked = false;
+      actionAfterErasure.run();
+    }
+
+    @Override
+    public void runAfterErasure(Runnable action) {
+      actionAfterErasure = action;
     }
 
     int countOpenWindows() {

@@ -208,8 +208,11 @@ class OperationsDrill extends FaultTest {
 
     waitUntil(job::readCommits, commits -> commits.stream().anyMatch(Commit::hasErasures));
     assertThat(exportState(JOB, "after-erasure"))
-        .isNotEmpty()
-        .noneMatch(OperationsDrill::isErasedEntry);
+        .filteredOn(OperationsDrill::isErasedEntry)
+        .as("the last window's index, and its timer")
+        .hasSize(2)
+        .anyMatch(entry -> entry.contains("erased-window"))
+        .anyMatch(entry -> entry.contains("timer"));
     assertThat(readBills(job.output).keySet())
         .isNotEmpty()
         .noneMatch(OperationsDrill::isErasedBill);

@@ -11,16 +11,20 @@ public interface FunctionWrapper {
 
   /** Returns whether the job's own function overrides {@link KeyedFunction#processSavedKey}. */
   static boolean processesSavedKeys(Object function) {
+    return overridesCallback(function, "processSavedKey");
+  }
+
+  /** Returns whether the job's own function overrides {@code name(KeyedContext)}. */
+  static boolean overridesCallback(Object function, String name) {
     if (function instanceof FunctionWrapper wrapper)
-      return processesSavedKeys(wrapper.getDelegate());
+      return overridesCallback(wrapper.getDelegate(), name);
     try {
-      Class<?> owner =
-          function.getClass().getMethod("processSavedKey", KeyedContext.class).getDeclaringClass();
+      Class<?> owner = function.getClass().getMethod(name, KeyedContext.class).getDeclaringClass();
       return owner != KeyedFunction.class && owner != TwoInputFunction.class;
     } catch (NoSuchMethodException exception) {
       throw new IllegalArgumentException(function + " is not a keyed function", exception);
     } catch (LinkageError _) {
-      return true; // Another method names an absent class. A scan without calls is harmless.
+      return true; // Another method names an absent class.
     }
   }
 }

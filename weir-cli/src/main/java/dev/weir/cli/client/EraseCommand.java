@@ -37,6 +37,12 @@ public final class EraseCommand extends ControlCommands.JobCommand {
           "Also list the backups with the job's name in this store. Repeatable. The schedule's are always listed.")
   private List<String> backupLocations = new ArrayList<>();
 
+  @Option(
+      names = "--allow-earlier-input",
+      description =
+          "Accept that records which an earlier keyed function holds, or which a source without end offsets has not read, give the key new state.")
+  private boolean allowsEarlierInput;
+
   @Override
   Result runCommand(ApiClient client) {
     ErasureResult result =
@@ -45,7 +51,8 @@ public final class EraseCommand extends ControlCommands.JobCommand {
             new ErasureRequest(
                 function,
                 key,
-                backupLocations.stream().map(BackupCommand::resolveLocation).toList()));
+                backupLocations.stream().map(BackupCommand::resolveLocation).toList(),
+                allowsEarlierInput));
     result.warnings().forEach(System.err::println);
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -58,7 +65,8 @@ public final class EraseCommand extends ControlCommands.JobCommand {
           "The backup %s:%d in %s predates the erasure."
               .formatted(backup.name(), backup.checkpoint(), backup.location()));
     for (String name : result.sharingJobs())
-      lines.add("The job %s has started from an earlier savepoint.".formatted(name));
+      lines.add(
+          "The job %s has started from earlier state. Erase the key there too.".formatted(name));
     return new Result(result, String.join("\n", lines));
   }
 }

@@ -51,12 +51,13 @@ class OrderedStateProcessTest extends ProcessTest {
             "\\\"value\\\":%d,\\\"number\\\":%d".formatted(lastRank.value(), lastRank.number()));
     weir.runCommand("cluster start --directory cluster --workers 1 --coordinators 1");
     weir.runCommand(
-        "state import sorting --jar job.jar --output copy --snapshots cluster/snapshots --name copy --export export");
+        "state import sorting --jar job.jar --output copy --snapshots cluster/snapshots --name copy --export export --unset rate");
     weir.runCommand("submit" + JOB + " --output copy --cluster cluster --from-import copy");
     Weir.waitUntil(
         () -> weir.readJson("status --cluster cluster").at("/jobs/0/published_checkpoint").asLong(),
         checkpoint -> checkpoint > 1);
-    weir.runCommand("state erase sorting --cluster cluster --function sorter --key 0");
+    weir.runCommand(
+        "state erase sorting --cluster cluster --function sorter --key 0 --allow-earlier-input");
 
     JsonNode entries =
         weir.readJson("state get sorting --cluster cluster --function sorter --key 1")

@@ -198,16 +198,16 @@ public record JobRecord(
   public JobRecord withSpec(
       JobSpec.Action action, JobSpec.@Nullable Target target, @Nullable String requestId) {
     JobSpec next =
-        new JobSpec(spec.generation() + 1, action, List.of(), target, null, null)
+        new JobSpec(spec.generation() + 1, action, List.of(), target, null, false, null)
             .withRequestId(requestId);
     return withOutcome(JobSpec.Outcome.createFailure(RequestException.Reason.REFUSED, ""))
         .copyRecord(copy -> copy.spec = next);
   }
 
   /** Completes the description of a new spec with the action {@code ERASE}. */
-  public JobRecord withErasure(Erasure erasure) {
+  public JobRecord withErasure(Erasure erasure, boolean allowsEarlierInput) {
     // No hidden checkpoint may keep the key.
-    return copyRecord(copy -> copy.spec = spec.withErasure(erasure))
+    return copyRecord(copy -> copy.spec = spec.withErasure(erasure, allowsEarlierInput))
         .withColdStarts(coldStarts.withStartCheckpoints(List.of()));
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestIds the id of the command's request, and those of equal requests that have joined
  * @param target null unless a submission or an upgrade is pending
  * @param erasure null unless one is pending
+ * @param allowsEarlierInput as in the erasure's request; from version 6
  * @param outcome null while the spec is pending; written together with the command's effect
  */
 public record JobSpec(
@@ -21,9 +22,10 @@ public record JobSpec(
     List<String> requestIds,
     @Nullable Target target,
     @Nullable Erasure erasure,
+    boolean allowsEarlierInput,
     @Nullable Outcome outcome) {
   public static final JobSpec INITIAL =
-      new JobSpec(0, Action.SUBMIT, List.of(), null, null, Outcome.APPLIED);
+      new JobSpec(0, Action.SUBMIT, List.of(), null, null, false, Outcome.APPLIED);
 
   /** The kinds of commands. */
   public enum Action {
@@ -105,14 +107,15 @@ public record JobSpec(
             RequestLog.appendEntry(requestIds, requestId),
             target,
             erasure,
+            allowsEarlierInput,
             outcome);
   }
 
-  JobSpec withErasure(Erasure newErasure) {
-    return new JobSpec(generation, action, requestIds, target, newErasure, outcome);
+  JobSpec withErasure(Erasure newErasure, boolean allowsInput) {
+    return new JobSpec(generation, action, requestIds, target, newErasure, allowsInput, outcome);
   }
 
   JobSpec withOutcome(Outcome newOutcome) {
-    return new JobSpec(generation, action, requestIds, null, null, newOutcome);
+    return new JobSpec(generation, action, requestIds, null, null, false, newOutcome);
   }
 }

@@ -12,14 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param key as in {@link Erasure}
  * @param backupLocations stores in which to list the backups with the job's name, besides the
  *     schedule's
+ * @param allowsEarlierInput accepts that input from before the request may still be in an earlier
+ *     keyed function, or unread in a source that tells no end offsets; null is false
  */
-public record ErasureRequest(String function, String key, @Nullable List<String> backupLocations) {
+public record ErasureRequest(
+    String function,
+    String key,
+    @Nullable List<String> backupLocations,
+    @Nullable Boolean allowsEarlierInput) {
   private static final int MAX_TEXT_LENGTH = 16 << 10;
 
   public ErasureRequest {
     if (function.length() + key.length() > MAX_TEXT_LENGTH)
       throw new ConfigurationException(
           "The function and the key have more than %d characters".formatted(MAX_TEXT_LENGTH));
+  }
+
+  public ErasureRequest(String function, String key, @Nullable List<String> backupLocations) {
+    this(function, key, backupLocations, false);
   }
 
   public Erasure createErasure() {

@@ -117,10 +117,11 @@ final class CommandRouter {
 
   CompletableFuture<ErasureResult> eraseKey(String name, ErasureRequest request, RequestTag tag) {
     List<BackupRequest> backups = request.listBackups(name);
-    return runCommand(name, tag, commands -> commands.eraseKey(request.createErasure()))
+    return runCommand(name, tag, commands -> commands.eraseKey(request))
         .thenCompose(
             checkpoint ->
-                JobErasures.describeErasure(jobs.getJob(name).getContext(), checkpoint, backups));
+                JobErasures.describeErasure(
+                    jobs.getJob(name).getContext(), jobs.listRecords(), checkpoint, backups));
   }
 
   /** Runs {@code command} on a job that exists. */

@@ -1,7 +1,6 @@
 package dev.weir.runtime.protocol;
 
 import dev.weir.api.sink.CommitRecord;
-import dev.weir.api.sink.Erasure;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.source.RereadHistory;
 import dev.weir.client.internal.ReadRoutes;
@@ -255,7 +254,7 @@ public sealed interface Command {
    *
    * @param watermarkLimits those of the checkpoint after this one
    * @param idleClocksBySource the saved clocks of the sources with a partition that is not idle
-   * @param erasure what the barrier erases, or null
+   * @param erasure what the barrier does for a pending erasure, or null
    */
   record Trigger(
       AttemptId attempt,
@@ -265,7 +264,7 @@ public sealed interface Command {
       boolean isScanComplete,
       List<Long> watermarkLimits,
       Map<String, Long> idleClocksBySource,
-      @Nullable Erasure erasure)
+      @Nullable ErasureStep erasure)
       implements AttemptCommand {}
 
   /**

@@ -226,6 +226,9 @@ public sealed interface Report {
   /** The checkpoint in flight continues without the erasure of its trigger. */
   record ErasureRefused(AttemptId attempt, String message) implements AttemptReport {}
 
+  /** The next checkpoint must repeat the {@link ErasureStep} of the one in flight. */
+  record ErasureDelayed(AttemptId attempt) implements AttemptReport {}
+
   /** A step of one try to publish a checkpoint. */
   sealed interface PublicationReport extends AttemptReport {
     String sink();

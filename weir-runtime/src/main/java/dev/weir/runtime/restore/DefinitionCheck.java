@@ -5,8 +5,11 @@ import static java.util.Collections.frequency;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
+import dev.weir.api.graph.Node;
 import dev.weir.api.internal.ParameterFingerprint;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.runtime.checkpoint.JobShape;
+import dev.weir.runtime.task.ExecutionPlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -201,11 +204,28 @@ public final class DefinitionCheck {
     if (preparedGraph == null) return;
     Optional<String> difference =
         findChangedParameter(shape, job)
-            .or(() -> findChangedNode(preparedGraph, job.plan().describeNodes()));
+            .or(
+                () ->
+                    findChangedNode(preparedGraph, job.plan().describeNodes())
+                        .filter(_ -> !lacksUpsertShuffle(shape, job.plan())));
     if (difference.isEmpty()) return;
     throw new ConfigurationException(
         "The worker %s builds another job than the one that was started, from the same jar and flags. %s Make buildPipeline depend only on its arguments, or give all workers the same environment, and resume the job."
             .formatted(workerName, difference.get()));
+  }
+
+  /**
+   * Returns whether {@code shape} has a stream without the shuffle that it has in {@code plan}, as
+   * {@code writeUpsertsByDerivedKey} had up to manifest version 8. A preparation adds it.
+   */
+  public static boolean lacksUpsertShuffle(JobShape shape, ExecutionPlan plan) {
+    return plan.getGraph().nodes().stream()
+        .map(Node::name)
+        .filter(UpsertShuffle::isShuffleName)
+        .anyMatch(
+            name ->
+                !shape.operators().containsKey(name)
+                    && shape.streamColumns().containsKey(UpsertShuffle.removeNameSuffix(name)));
   }
 
   private static Optional<String> findChangedNode(List<String> preparedNodes, List<String> nodes) {

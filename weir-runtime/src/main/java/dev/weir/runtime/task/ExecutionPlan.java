@@ -6,6 +6,7 @@ import dev.weir.api.graph.Node;
 import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Port;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.runtime.checkpoint.JobShape;
@@ -124,7 +125,7 @@ public final class ExecutionPlan {
     List<Node> nodes = new ArrayList<>(graph.nodes());
     nodes.replaceAll(
         node ->
-            node instanceof KeyedNode<?, ?, ?> keyed
+            node instanceof KeyedNode<?, ?, ?> keyed && !UpsertShuffle.isShuffleName(keyed.name())
                 ? Objects.requireNonNull(shapes.get(keyed.name())).adaptKeyCodec(keyed)
                 : node);
     return new ExecutionPlan(new JobGraph(List.copyOf(nodes), graph.sinks()), sourceOrder);

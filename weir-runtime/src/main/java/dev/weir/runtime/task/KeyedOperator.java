@@ -19,9 +19,11 @@ import dev.weir.state.PendingSnapshot;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -66,6 +68,7 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   /** The running callback's key once it is decoded, if it is immutable. */
   private @Nullable K callbackKey;
 
+  private @Nullable List<Runnable> actionsAfterErasure;
   private boolean isInTimer;
   private long timerWatermark;
   private boolean hasDueCallbacks;
@@ -235,18 +238,36 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
    * Follows {@link #runCheckpointCallbacks}. A reference table's row stays, as it does in its
    * input.
    */
-  void eraseKey(byte[] key) {
+  void eraseKey(byte[] key, boolean ownsKey) {
+    if (!ownsKey) {
+      store.eraseKey(key, TableUpgrade::isTableState);
+      return;
+    }
     store.selectKey(key, 0, key.length);
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, jobWatermark);
     store.migrateSelectedKey();
     isInCheckpointCallback = true;
+    List<Runnable> actions = new ArrayList<>();
+    actionsAfterErasure = actions;
     function.processErasure(this);
+    actionsAfterErasure = null;
+    latch.checkNoFailure();
+    store.eraseKey(key, TableUpgrade::isTableState);
+    actions.forEach(Runnable::run);
     latch.checkNoFailure();
     meter.countCall();
     isInCheckpointCallback = false;
     callbackKey = null;
-    store.eraseKey(key, TableUpgrade::isTableState);
     erasedKey = key;
+  }
+
+  @Override
+  public void runAfterErasure(Runnable action) {
+    latch.runCall(
+        () ->
+            Objects.requireNonNull(
+                    actionsAfterErasure, "Only processErasure may call runAfterErasure")
+                .add(action));
   }
 
   void setSavedKeyScan(SavedKeyScan scan) {

@@ -234,13 +234,28 @@ public final class KeyedTask<K, T, R> extends Task {
       return true;
     }
     KeyErasure erasure = environment.gate().getErasure();
-    if (erasure != null
-        && erasure.belongsTo(
-            stage, KeyGroups.getRange(task, environment.layout().placement().getParallelism())))
-      operator.eraseKey(erasure.key());
+    if (erasure != null && erasure.stage() == stage) runErasureStep(erasure);
     phase = Phase.AWAITING_CALLS;
     var _ = passBarrier(barrier);
     return true;
+  }
+
+  private void runErasureStep(KeyErasure erasure) {
+    switch (erasure.phase()) {
+      case CATCH_UP -> {}
+      case PREPARE -> {
+        if (!store.prepareErasure(erasure.key())) environment.listener().handleErasureDelay();
+      }
+      case APPLY ->
+          operator.eraseKey(
+              erasure.key(),
+              erasure.isIn(
+                  KeyGroups.getRange(task, environment.layout().placement().getParallelism())));
+    }
+  }
+
+  boolean processesErasure() {
+    return FunctionWrapper.overridesCallback(operator.function, "processErasure");
   }
 
   /** Returns false while asynchronous calls precede the barrier. */

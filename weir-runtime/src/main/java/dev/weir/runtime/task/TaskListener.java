@@ -9,6 +9,9 @@ public interface TaskListener {
   /** A source task has caught up, fallen behind or finished. */
   void handleIntakeChange();
 
+  /** The task is not ready for the erasure that it prepares. Precedes its snapshot. */
+  void handleErasureDelay();
+
   /** The task has stopped. */
   void handleFailure(Failure failure);
 }

@@ -116,7 +116,7 @@ final class UpsertKeyCheck<T> {
 
   private JobHaltedException createHalt(String cause) {
     return new JobHaltedException(
-        "Cannot confirm that one task writes each key of the upsert stream %s: %s. Upgrade to a job that calls writeUpsertsByDerivedKey instead of writeUpserts if the key columns %s hold or determine that key, and writeShuffledUpserts otherwise."
+        "Cannot confirm that one task writes each key of the upsert stream %s: %s. Upgrade to a job that calls writeShuffledUpserts (for a group, writeUpsertsByDerivedKey) instead of writeUpserts for the key columns %s."
             .formatted(
                 schema.name(), cause, schema.keyColumns().stream().map(Column::name).toList()));
   }

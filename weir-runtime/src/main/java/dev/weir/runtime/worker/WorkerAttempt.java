@@ -3,7 +3,6 @@ package dev.weir.runtime.worker;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.SourceNode;
-import dev.weir.api.sink.Erasure;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
@@ -22,6 +21,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.ErasureStep;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
@@ -187,7 +187,9 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   private void tryRestoreTasks(JobCatalog.LoadedJob job) {
     try {
-      scheduler.runAction(() -> restoreTasks(job));
+      if (DefinitionCheck.lacksUpsertShuffle(deployment.shape(), job.plan()))
+        sendReport(new Report.InputGrew(getId()));
+      else scheduler.runAction(() -> restoreTasks(job));
     } catch (Throwable thrown) { // It calls the job's connectors, in the worker's event loop.
       handleFailure(Failure.classifyFailure("start the job", thrown));
     }
@@ -402,10 +404,15 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   }
 
   /** A refusal precedes this worker's acknowledgement on its connection. */
-  private @Nullable KeyErasure resolveErasure(@Nullable Erasure erasure) {
-    if (erasure == null) return null;
+  private @Nullable KeyErasure resolveErasure(@Nullable ErasureStep step) {
+    if (step == null) return null;
     try {
-      return KeyErasure.resolveErasure(erasure, getParts().environment().plan());
+      TaskTable tasks = getParts().tasks();
+      KeyErasure erasure =
+          KeyErasure.resolveErasure(step, getParts().environment().plan(), tasks.getTasks());
+      if (tasks.getSourceTasks().stream().anyMatch(erasure::awaitsSource))
+        sendReport(new Report.ErasureDelayed(getId()));
+      return erasure;
     } catch (ConfigurationException refusal) {
       sendReport(new Report.ErasureRefused(getId(), String.valueOf(refusal.getMessage())));
       return null;
@@ -531,6 +538,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   @Override
   public void handleSnapshot(TaskSnapshot snapshot) {
     loop.execute(() -> Objects.requireNonNull(uploader).addSnapshot(snapshot));
+  }
+
+  @Override
+  public void handleErasureDelay() {
+    postReport(new Report.ErasureDelayed(getId()));
   }
 
   @Override

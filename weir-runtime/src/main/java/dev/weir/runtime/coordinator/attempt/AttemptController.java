@@ -21,6 +21,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.ErasureStep;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
@@ -83,6 +84,7 @@ public final class AttemptController {
   private boolean isWakeUpScheduled;
   private long wakeUpNanos;
   private long nextCheckpoint;
+  private long lastLoadCheckpoint;
   private long requestedCheckpoint;
   private int lastAcknowledgerIndex;
   private int pendingTickCount;
@@ -246,6 +248,7 @@ public final class AttemptController {
       case Report.EndsFetched ends -> inputCheck.recordEnds(ends);
       case Report.ErasureRefused refused ->
           Objects.requireNonNull(pending).getErasure().recordRefusal(refused.message());
+      case Report.ErasureDelayed _ -> Objects.requireNonNull(pending).getErasure().recordDelay();
       case Report.InputGrew _ -> listener.handleNewPartition();
       case Report.PublicationReport step -> getPublications().handleReport(workerIndex, step);
     }
@@ -279,6 +282,7 @@ public final class AttemptController {
     if (hasEndedTableLoad || workersWithTables.cardinality() < workers.size()) return;
     if (!inputCheck.checkTables()) return;
     hasEndedTableLoad = true;
+    lastLoadCheckpoint = nextCheckpoint;
     broadcastCommand(new Command.EndTableLoad(id, nextCheckpoint, tableGenerations));
     schedule.requestCheckpoint(nextCheckpoint);
   }
@@ -350,9 +354,7 @@ public final class AttemptController {
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
     inputCheck.requestPeriodicCheck();
     endTableLoadIfDue();
-    ErasureGate.Status erasure = computeErasureStatus(record.spec(), savedManifest);
-    if (pending == null && erasure != ErasureGate.Status.WAITING)
-      schedule.requestCheckpoint(nextCheckpoint);
+    ErasureStep erasure = advanceErasure(record.spec()).orElse(null);
     long nowNanos = job.leader().getNanos();
     if (!isRunning() || !schedule.isDue(nextCheckpoint, nowNanos, savedManifest.hasPendingKeys()))
       return;
@@ -362,20 +364,24 @@ public final class AttemptController {
         || defersTrigger(nowNanos)) {
       triggerDelay.recordWait(TriggerDelay.Cause.PUBLICATION, nowNanos);
     } else {
-      triggerCheckpoint(record, savedManifest, erasure == ErasureGate.Status.OPEN);
+      triggerCheckpoint(record, savedManifest, erasure);
     }
   }
 
-  private ErasureGate.Status computeErasureStatus(JobSpec spec, CheckpointManifest saved) {
-    if (spec.erasure() == null) return ErasureGate.Status.WAITING;
+  /** Returns what the next checkpoint does for an erasure. None that loads tables does anything. */
+  private Optional<ErasureStep> advanceErasure(JobSpec spec) {
+    if (spec.erasure() == null || isLoadingTables() || nextCheckpoint <= lastLoadCheckpoint)
+      return Optional.empty();
+    long nowNanos = job.leader().getNanos();
     if (erasureGate == null || erasureGate.getGeneration() != spec.generation())
-      erasureGate = new ErasureGate(spec.generation(), job.leader().getNanos());
-    if (inputCheck.findEndOffsets(erasureGate.getStartNanos()).isEmpty())
-      return ErasureGate.Status.WAITING;
-    List<AttemptMetrics.InputSample> samples = getInputEnds().samples();
-    return samples.size() < workers.size()
-        ? ErasureGate.Status.WAITING
-        : erasureGate.computeStatus(samples, saved.sources(), schedule.isCaughtUp());
+      erasureGate = new ErasureGate(spec, nowNanos);
+    inputCheck.findEndOffsets(erasureGate.getStartNanos()).ifPresent(erasureGate::recordEndOffsets);
+    Optional<ErasureStep> step = erasureGate.findNextStep(schedule.isInputFinished());
+    if (step.isPresent()
+        && pending == null
+        && erasureGate.needsCheckpoint(schedule.isCaughtUp(), nowNanos))
+      schedule.requestCheckpoint(nextCheckpoint);
+    return step;
   }
 
   /** Returns whether the trigger waits for the sink, and schedules the end of that wait. */
@@ -396,8 +402,10 @@ public final class AttemptController {
     return true;
   }
 
-  private void triggerCheckpoint(JobRecord record, CheckpointManifest saved, boolean erasesKey) {
-    TriggeredErasure erasure = new TriggeredErasure(record.spec(), erasesKey);
+  private void triggerCheckpoint(
+      JobRecord record, CheckpointManifest saved, @Nullable ErasureStep step) {
+    TriggeredErasure erasure = new TriggeredErasure(record.spec(), step);
+    if (step != null) Objects.requireNonNull(erasureGate).recordTrigger(job.leader().getNanos());
     triggerDelay.recordTrigger(job.leader().getNanos());
     pending =
         new PendingCheckpoint(
@@ -414,7 +422,7 @@ public final class AttemptController {
             !saved.hasPendingKeys(),
             HeldRecords.listWatermarkLimits(saved.operators()),
             saved.computeIdleClocks(),
-            erasure.getErasure()));
+            step));
     loop.scheduleEvent(schedule.recordTrigger(job.leader().getNanos()), this::advanceProtocol);
     job.leader().observeStep(ProtocolStep.CHECKPOINT_TRIGGERED);
   }
@@ -467,6 +475,9 @@ public final class AttemptController {
               pending = null;
               schedule.recordSave(job.leader().getNanos());
               savedManifest = manifest;
+              if (erasureGate != null
+                  && checkpoint.getErasure().hasCompletedStep(erasureGate.getGeneration()))
+                erasureGate.recordStep(manifest.sources());
               job.manifests().addManifest(ref, manifest);
               getPublications().recordSave();
               JobStatus.CheckpointStatus status =

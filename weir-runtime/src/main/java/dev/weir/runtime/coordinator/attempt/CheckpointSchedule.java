@@ -104,7 +104,7 @@ final class CheckpointSchedule {
    * in {@code publicationNanos}. An earlier one would be published no sooner, and cover less input.
    */
   long computeDelayNanos(long checkpoint, long publicationNanos) {
-    return requestedCheckpoint >= checkpoint || finishedWorkers.cardinality() == workerCount
+    return requestedCheckpoint >= checkpoint || isInputFinished()
         ? 0
         : Math.max(0, publicationNanos - saveDurationNanos);
   }
@@ -124,6 +124,10 @@ final class CheckpointSchedule {
     return caughtUpWorkers.cardinality() == workerCount;
   }
 
+  boolean isInputFinished() {
+    return finishedWorkers.cardinality() == workerCount;
+  }
+
   boolean hasTriggeredCaughtUp() {
     return hasTriggeredCaughtUp;
   }
@@ -132,7 +136,7 @@ final class CheckpointSchedule {
   boolean isDue(long checkpoint, long nowNanos, boolean hasPendingKeys) {
     return (nowNanos - dueNanos >= 0 && !isInBacklogInterval(nowNanos))
         || requestedCheckpoint >= checkpoint
-        || (finishedWorkers.cardinality() == workerCount && !(hasPendingKeys && hasTriggered))
+        || (isInputFinished() && !(hasPendingKeys && hasTriggered))
         || (isRecovery && !hasTriggered && workersAtReplayTarget.cardinality() == workerCount)
         || (!hasTriggeredCaughtUp && isCaughtUp());
   }

@@ -1,51 +1,37 @@
 package dev.weir.runtime.coordinator.attempt;
 
-import dev.weir.api.source.EndOffset;
-import dev.weir.api.source.PartitionPosition;
+import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
-import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.weir.runtime.protocol.ErasureStep;
+import dev.weir.runtime.protocol.ErasureStep.Phase;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one erasure back until the job has processed the input that preceded its command. That
- * input would otherwise give the key new, partial state.
+ * Leads one erasure through its phases, within one attempt.
  *
- * <p>Invariant: a partition's target is an end offset that its reader has learned after a heartbeat
- * that followed the command. A partition whose source tells no ends must be caught up instead.
+ * <p>Invariant: the erasure follows all input that preceded its command, which would otherwise give
+ * the key new, partial state. So either all sources are finished, or a saved checkpoint has reached
+ * end offsets that were confirmed after the command.
  */
 final class ErasureGate {
-  /** The later a constant is, the further the job has come. */
-  enum Status {
-    WAITING,
-    /** The readers are caught up, but no saved checkpoint has all targets yet. */
-    NEEDS_CHECKPOINT,
-    OPEN
-  }
+  private static final Duration RETRY_PERIOD = Duration.ofSeconds(1);
 
-  private record Partition(String source, int index) {}
-
-  private final long generation;
+  private final JobSpec spec;
   private final long startNanos;
-
-  /** The clock in each worker's latest heartbeat before the command, by instance id. */
-  private final Map<String, Long> earlierClocks = new HashMap<>();
-
-  private final Map<String, Long> commandClocks = new HashMap<>();
-  private final Set<Partition> partitionsWithEnds = new HashSet<>();
-
-  /** The first clock at which each reader had heard of its partition after the command. */
-  private final Map<Partition, Long> knownClocks = new HashMap<>();
-
-  private final Map<Partition, Long> targetOffsets = new HashMap<>();
+  private Phase phase = Phase.CATCH_UP;
+  private boolean isPhaseNew = true;
+  private long triggerNanos;
+  private @Nullable Map<String, Map<Integer, Long>> endOffsets;
 
   /** {@code startNanos} is a time after the command, on the leader's clock. */
-  ErasureGate(long generation, long startNanos) {
+  ErasureGate(JobSpec spec, long startNanos) {
+    this.spec = spec;
     this.startNanos = startNanos;
-    this.generation = generation;
   }
 
   long getStartNanos() {
@@ -53,59 +39,54 @@ final class ErasureGate {
   }
 
   long getGeneration() {
-    return generation;
+    return spec.generation();
   }
 
-  /** {@code samples} must have the latest one of every worker. */
-  Status computeStatus(
-      List<InputSample> samples, List<SourceSnapshot> savedSources, boolean isCaughtUp) {
-    samples.forEach(this::recordSample);
-    Status status = Status.OPEN;
-    for (SourceSnapshot source : savedSources) {
-      for (PartitionPosition position : source.listPositions()) {
-        Status next = computePartitionStatus(source.name(), position, isCaughtUp);
-        if (next.compareTo(status) < 0) status = next;
-      }
-    }
-    return status;
+  /** Takes the result of {@link InputCheck#findEndOffsets} for {@link #getStartNanos}. */
+  void recordEndOffsets(Map<String, Map<Integer, Long>> offsetsBySource) {
+    endOffsets = offsetsBySource;
   }
 
-  private Status computePartitionStatus(
-      String sourceName, PartitionPosition saved, boolean isCaughtUp) {
-    if (saved.isFinished()) return Status.OPEN;
-    Partition partition = new Partition(sourceName, saved.partition());
-    if (!partitionsWithEnds.contains(partition)) return isCaughtUp ? Status.OPEN : Status.WAITING;
-    Long targetOffset = targetOffsets.get(partition);
-    if (targetOffset == null) return Status.WAITING;
-    if (saved.offset() >= targetOffset) return Status.OPEN;
-    return isCaughtUp ? Status.NEEDS_CHECKPOINT : Status.WAITING;
+  /** If {@code isInputFinished}, the next checkpoint may be the job's last one. */
+  Optional<ErasureStep> findNextStep(boolean isInputFinished) {
+    if (endOffsets == null && !isInputFinished) return Optional.empty();
+    return Optional.of(
+        new ErasureStep(
+            Objects.requireNonNull(spec.erasure()),
+            isInputFinished ? Phase.APPLY : phase,
+            spec.allowsEarlierInput(),
+            endOffsets == null ? List.of() : List.copyOf(endOffsets.keySet())));
   }
 
-  private void recordSample(InputSample sample) {
-    long clockMillis = sample.clockMillis();
-    if (clockMillis > earlierClocks.computeIfAbsent(sample.instanceId(), _ -> clockMillis))
-      commandClocks.putIfAbsent(sample.instanceId(), clockMillis);
-    long commandMillis = commandClocks.getOrDefault(sample.instanceId(), Long.MAX_VALUE);
-    sample
-        .endOffsetsBySource()
-        .forEach(
-            (sourceName, ends) -> {
-              for (EndOffset end : ends) {
-                recordEnd(
-                    new Partition(sourceName, end.partition()), end, clockMillis, commandMillis);
-              }
-            });
+  /** Returns whether the next step should not wait for the checkpoint interval. */
+  boolean needsCheckpoint(boolean isCaughtUp, long nowNanos) {
+    return isPhaseNew
+        || ((isCaughtUp || phase == Phase.PREPARE)
+            && nowNanos - triggerNanos >= RETRY_PERIOD.toNanos());
   }
 
-  private void recordEnd(Partition partition, EndOffset end, long clockMillis, long commandMillis) {
-    partitionsWithEnds.add(partition);
-    long learnedMillis =
-        clockMillis - (end.ageMillis() == 0 ? EndOffset.MAX_CURRENT_AGE_MILLIS : end.ageMillis());
-    if (end.offset() == EndOffset.UNKNOWN_OFFSET || learnedMillis < commandMillis) return;
-    // An end before an open transaction counts once all that was known after the command precedes
-    // it.
-    long knownMillis = knownClocks.computeIfAbsent(partition, _ -> clockMillis);
-    if (!end.awaitsTransaction() || learnedMillis > knownMillis)
-      targetOffsets.putIfAbsent(partition, end.offset());
+  void recordTrigger(long nowNanos) {
+    isPhaseNew = false;
+    triggerNanos = nowNanos;
+  }
+
+  /** Takes the sources of a saved checkpoint whose step no worker has delayed. */
+  void recordStep(List<SourceSnapshot> savedSources) {
+    if (phase == Phase.CATCH_UP && !savedSources.stream().allMatch(this::hasReachedEnds)) return;
+    phase = phase == Phase.CATCH_UP ? Phase.PREPARE : Phase.APPLY;
+    isPhaseNew = true;
+  }
+
+  /** The workers decide on a source that tells no ends. */
+  private boolean hasReachedEnds(SourceSnapshot source) {
+    Map<Integer, Long> offsets = endOffsets == null ? null : endOffsets.get(source.name());
+    return offsets == null
+        || source.isTable()
+        || source.listPositions().stream()
+            .allMatch(
+                saved ->
+                    saved.isFinished()
+                        || saved.offset()
+                            >= offsets.getOrDefault(saved.partition(), Long.MAX_VALUE));
   }
 }

@@ -3,7 +3,6 @@ package dev.weir.runtime.coordinator.job;
 import static dev.weir.runtime.control.RequestException.createRefusal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.api.sink.Erasure;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobRecord.Configuration;
 import dev.weir.runtime.checkpoint.JobSpec;
@@ -11,6 +10,7 @@ import dev.weir.runtime.checkpoint.JobSpec.Action;
 import dev.weir.runtime.checkpoint.JobSpec.Outcome;
 import dev.weir.runtime.checkpoint.JobSpec.Target;
 import dev.weir.runtime.checkpoint.StartPoint;
+import dev.weir.runtime.control.ErasureRequest;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobSubmission;
@@ -175,13 +175,16 @@ public final class JobCommands {
    * The future gives the saved checkpoint whose barrier has erased the key. It does not join an
    * equal erasure, which waits only for the input that preceded its own command.
    */
-  public CompletableFuture<Long> eraseKey(Erasure erasure) {
+  public CompletableFuture<Long> eraseKey(ErasureRequest request) {
     return runCommand(
         record -> {
           if (!controller.isActive() || !record.goal().state().isActive())
             throw createRefusal(JobErasures.NOT_RUNNING_MESSAGE);
           checkNothingPending(record.spec());
-          JobRecord next = replaceSpec(record, Action.ERASE, null).withErasure(erasure);
+          JobRecord next =
+              replaceSpec(record, Action.ERASE, null)
+                  .withErasure(
+                      request.createErasure(), Boolean.TRUE.equals(request.allowsEarlierInput()));
           RecordLimit.checkRequest(next);
           return next;
         });

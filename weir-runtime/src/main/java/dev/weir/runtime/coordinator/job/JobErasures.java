@@ -1,16 +1,21 @@
 package dev.weir.runtime.coordinator.job;
 
 import dev.weir.runtime.backup.BackupTarget;
-import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.ErasureResult;
 import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Lists what an erasure has left of a key. */
 public final class JobErasures {
@@ -24,13 +29,18 @@ public final class JobErasures {
 
   /** Describes the erasure that {@code checkpoint} has saved. Runs in the leader's event loop. */
   public static CompletableFuture<ErasureResult> describeErasure(
-      JobContext job, long checkpoint, List<BackupRequest> requestedBackups) {
+      JobContext job,
+      List<JobRecord> allJobs,
+      long checkpoint,
+      List<BackupRequest> requestedBackups) {
     JobRecord record = job.getRecord();
+    // A copy that completes from now on is in this list, and any earlier one in its target.
+    List<PendingCopy> pendingCopies = job.retained().listPendingCopies();
     CompletableFuture<ErasureResult> result = new CompletableFuture<>();
     job.leader()
         .loop()
         .runBlocking(
-            () -> listCopies(record, checkpoint, requestedBackups),
+            () -> listCopies(record, allJobs, pendingCopies, checkpoint, requestedBackups),
             result::complete,
             result::completeExceptionally);
     return result;
@@ -38,7 +48,11 @@ public final class JobErasures {
 
   /** Blocks. */
   private static ErasureResult listCopies(
-      JobRecord record, long checkpoint, List<BackupRequest> requestedBackups) {
+      JobRecord record,
+      List<JobRecord> allJobs,
+      List<PendingCopy> pendingCopies,
+      long checkpoint,
+      List<BackupRequest> requestedBackups) {
     SavepointSchedule schedule = record.scheduled().schedule();
     List<BackupRequest> requests = new ArrayList<>(requestedBackups);
     if (schedule != null && schedule.backup() != null) requests.add(schedule.backup());
@@ -47,7 +61,7 @@ public final class JobErasures {
             .map(request -> new BackupTarget(request.location(), request.name()))
             .distinct()
             .toList();
-    List<ErasureResult.Backup> backups = new ArrayList<>();
+    Set<ErasureResult.Backup> backups = new LinkedHashSet<>();
     List<String> warnings = new ArrayList<>();
     for (BackupTarget target : targets) {
       try {
@@ -58,18 +72,41 @@ public final class JobErasures {
             "Cannot list the backups in %s: %s".formatted(target.location(), failure.getMessage()));
       }
     }
+    SortedSet<Long> savepoints = new TreeSet<>();
+    record.checkpoints().savepoints().forEach(savepoint -> savepoints.add(savepoint.checkpoint()));
+    for (PendingCopy copy : pendingCopies) {
+      BackupTarget target = copy.backupTarget();
+      long number = copy.checkpoint().checkpoint();
+      if (target == null) savepoints.add(number);
+      else if (number < checkpoint)
+        backups.add(new ErasureResult.Backup(target.location(), target.name(), number));
+    }
     return new ErasureResult(
         checkpoint,
-        record.checkpoints().savepoints().stream()
-            .map(CheckpointRef::checkpoint)
-            .filter(savepoint -> savepoint < checkpoint)
-            .toList(),
-        record.shares().stream()
-            .filter(share -> share.savepoint().checkpoint() < checkpoint)
-            .map(JobRecord.Share::jobName)
-            .distinct()
-            .toList(),
-        backups,
+        List.copyOf(savepoints.headSet(checkpoint)),
+        streamDescendants(record, checkpoint, allJobs).distinct().sorted().toList(),
+        List.copyOf(backups),
         warnings);
+  }
+
+  /** Returns the jobs whose state derives from that of {@code parent} before {@code checkpoint}. */
+  private static Stream<String> streamDescendants(
+      JobRecord parent, long checkpoint, List<JobRecord> allJobs) {
+    Stream<String> sharingNames =
+        parent.shares().stream()
+            .filter(share -> share.savepoint().checkpoint() < checkpoint)
+            .map(JobRecord.Share::jobName);
+    Stream<String> forkNames =
+        allJobs.stream()
+            .filter(
+                job ->
+                    job.origin() != null
+                        && job.origin().jobId().equals(parent.id())
+                        && job.origin().checkpoint() < checkpoint)
+            .flatMap(
+                job ->
+                    Stream.concat(
+                        Stream.of(job.name()), streamDescendants(job, Long.MAX_VALUE, allJobs)));
+    return Stream.concat(sharingNames, forkNames);
   }
 }
