@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a table's source. It sets or deletes the row of a key. */
-public final class TableChange<K, V> {
+public class TableChange<K, V> {
   private final K key;
   private final @Nullable V row;
 
@@ -15,6 +15,12 @@ public final class TableChange<K, V> {
         Objects.requireNonNull(
             row,
             "The row of a table change is null, because a mapper or format returned null. To delete a row, call TableChange.createDeletion");
+  }
+
+  /** For a format of the engine that adds what it knows about {@code change}. */
+  protected TableChange(TableChange<K, V> change) {
+    key = change.key;
+    row = change.row;
   }
 
   private TableChange(K key) {
@@ -30,24 +36,24 @@ public final class TableChange<K, V> {
     return Objects.requireNonNull(key, "The key of a table change is null");
   }
 
-  public K key() {
+  public final K key() {
     return key;
   }
 
   /** Returns the new row, or null for a deletion. */
-  public @Nullable V row() {
+  public final @Nullable V row() {
     return row;
   }
 
   @Override
-  public boolean equals(@Nullable Object other) {
+  public final boolean equals(@Nullable Object other) {
     return other instanceof TableChange<?, ?> change
         && key.equals(change.key)
         && Objects.equals(row, change.row);
   }
 
   @Override
-  public int hashCode() {
+  public final int hashCode() {
     return Objects.hash(key, row);
   }
 

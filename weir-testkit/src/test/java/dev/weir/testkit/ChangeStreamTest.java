@@ -10,6 +10,8 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
+import dev.weir.api.internal.table.RowImage;
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
@@ -343,6 +345,41 @@ class ChangeStreamTest {
     assertThatThrownBy(() -> runQuery(input, rows -> rows.writeChanges("rows", "id")))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContainingAll("the key 1", "order between partitions", "start a new job");
+  }
+
+  @Test
+  void haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne() {
+    TableChange<Long, Payment> old = new TableChange<>(1L, new Payment(1));
+    TableChange<Long, Payment> insert =
+        new RowImage<>(new Payment(2), "7").attachTo(new TableChange<>(1L, new Payment(2)));
+    Consumer<ChangeStream<Long, Payment>> query = rows -> rows.writeChanges("rows", "id");
+
+    assertThatThrownBy(
+            () ->
+                runQuery(TestInput.fromRecords(List.of(old, insert, createDelete(1, "7"))), query))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("deferrable primary key");
+    for (List<TableChange<Long, Payment>> changes :
+        List.of(
+            List.of(insert, insert, createDelete(2, "7")),
+            List.of(insert, insert, createDelete(1, "8")),
+            List.of(insert, insert, old, createDelete(1, "7")),
+            List.of(old, createDelete(1, "7"), insert, createDelete(1, "7"))))
+      assertThat(runQuery(TestInput.fromRecords(changes), query).getRows("rows")).isEmpty();
+  }
+
+  private static TableChange<Long, Payment> createDelete(long cents, String transaction) {
+    return new RowImage<>(new Payment(cents), transaction).attachTo(TableChange.createDeletion(1L));
+  }
+
+  @Test
+  void skipsTombstoneWithoutKey() {
+    var input =
+        new TestInput<TableChange<Long, Payment>>(1)
+            .addInvalidRecord(0, TableFormats.EMPTY_TOMBSTONE)
+            .addRecord(0, new TableChange<>(1L, new Payment(1)));
+
+    assertThat(runQuery(input, rows -> rows.writeChanges("rows", "id")).getRows("rows")).hasSize(1);
   }
 
   @Test

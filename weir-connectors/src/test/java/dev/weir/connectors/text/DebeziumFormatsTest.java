@@ -5,15 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.DebeziumFormats;
+import dev.weir.api.FieldName;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.TableChange;
+import dev.weir.api.internal.table.RowImage;
+import dev.weir.api.internal.table.TableUpdate;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
 import dev.weir.api.source.MessageFormat;
+import dev.weir.api.source.ProtobufSchema;
+import dev.weir.connectors.avro.AvroRecordDecoder;
+import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +95,9 @@ class DebeziumFormatsTest {
           {'id':7,'shop':1}|{'op':'d'}|more columns than [id]
           {'schema':{},'payload':{'id':7,'shop':1}}|{'op':'d'}|more columns than [id]
           {'number':7}|{'op':'d'}|id is absent
+          {'id':0}|{'op':'d','before':{'id':0,'name':'Ada'}}|REPLICA IDENTITY lacks the primary key
+          |{'op':'d','before':{'id':0,'name':'Ada'}}|REPLICA IDENTITY lacks the primary key
+          ||tombstone without a key
           |{'op':'d','before':null}|key and before are null
           |{'op':'u','before':{'id':6},'after':{'id':7,'name':'Ada'}}|different keys
           """)
@@ -114,6 +127,83 @@ class DebeziumFormatsTest {
           .isNotNull();
   }
 
+  record Samples(
+      @Nullable List<Double> ratios,
+      @Nullable List<BigDecimal> amounts,
+      @Nullable Customer owner) {}
+
+  @Test
+  void rejectsPlaceholderOfFractionsAndInNestedRecord() throws Exception {
+    var format = DebeziumFormats.createFormat("id", Long.class, Samples.class);
+    String event = "{'op':'u','after':{'id':7,%s}}";
+    String numbers = Arrays.toString("__debezium_unavailable_value".getBytes(UTF_8));
+    for (String column :
+        List.of(
+            "'ratios':" + numbers.replaceAll("\\d+", "$0.0"),
+            "'amounts':" + numbers.replaceAll("\\d+", "'$0.00'"),
+            "'owner':{'name':'__debezium_unavailable_value'}")) {
+      assertThatThrownBy(() -> decodeMessage(format, null, event.formatted(column)), column)
+          .hasMessageContaining("REPLICA IDENTITY");
+    }
+    String fractions = "'ratios':" + numbers.replaceAll("\\d+", "$0.5");
+    assertThat(decodeMessage(format, null, event.formatted(fractions)).row()).isNotNull();
+  }
+
+  @Test
+  void keepsImageOfInsertAndOfDeleteWithWholeRow() throws Exception {
+    String event = "{'op':'%s','%s':{'id':7,'name':'%s'},'source':{'txId':5}}";
+    RowImage<Customer> image = new RowImage<>(UPSERT.row(), "5");
+    assertThat(decodeImage(event.formatted("c", "after", "Ada"))).isEqualTo(image);
+    assertThat(decodeImage(event.formatted("d", "before", "Ada"))).isEqualTo(image);
+    assertThat(decodeImage(event.formatted("d", "before", ""))).isNull();
+    assertThat(decodeImage(event.formatted("r", "after", "Ada"))).isNull();
+  }
+
+  private static RowImage<Customer> decodeImage(String event) throws InvalidRecordException {
+    return TableUpdate.fromChange(decodeMessage(FORMAT, "{'id':7}", event), 0).image();
+  }
+
+  record Document(long id, @FieldName("_id") String externalId) {}
+
+  @Test
+  void readsColumnThatDiffersFromKeyByUnderscore() throws Exception {
+    assertThat(
+            decodeMessage(
+                DebeziumFormats.createFormat("id", Long.class, Document.class),
+                null,
+                "{'op':'c','after':{'id':7,'_id':'a'}}"))
+        .isEqualTo(new TableChange<>(7L, new Document(7, "a")));
+  }
+
+  @Test
+  void rejectsAvroAndProtobufKeysWithFurtherColumn() throws Exception {
+    Schema schema =
+        SchemaBuilder.record("Key").fields().requiredLong("id").requiredLong("line").endRecord();
+    InputFormat<?> keyFormat = findMessageKeyFormat((MessageFormat<?, ?>) FORMAT);
+    ProtobufSchema fields =
+        new ProtobufSchema()
+            .withField(ProtobufSchema.Type.INT64, "id", 1)
+            .withField(ProtobufSchema.Type.STRING, "payload", 9);
+    assertThatThrownBy(
+            () -> new AvroRecordDecoder<>(keyFormat, schema).decodeRecord(new byte[] {14, 2}, 0, 2))
+        .hasMessageContaining("more columns than [id]");
+    assertThatThrownBy(
+            () ->
+                new ProtobufRecordDecoder<>(keyFormat, fields)
+                    .decodeRecord(new byte[] {8, 7, 16, 1}, 0, 4))
+        .hasMessageContaining("more columns than [id]");
+  }
+
+  private static <V> InputFormat<?> findMessageKeyFormat(MessageFormat<V, ?> format)
+      throws InvalidRecordException {
+    List<InputFormat<?>> keyFormats = new ArrayList<>();
+    var _ =
+        format
+            .mapper()
+            .mapMessage(new JsonMessage<>(format.valueFormat(), "{'id':7}", null, keyFormats));
+    return keyFormats.getFirst();
+  }
+
   private static <T> T decodeMessage(InputFormat<T> format, String key, String value)
       throws InvalidRecordException {
     return mapMessage((MessageFormat<?, T>) format, key, value);
@@ -121,7 +211,9 @@ class DebeziumFormatsTest {
 
   private static <V, T> T mapMessage(MessageFormat<V, T> format, String key, String value)
       throws InvalidRecordException {
-    return format.mapper().mapMessage(new JsonMessage<>(format.valueFormat(), key, value));
+    return format
+        .mapper()
+        .mapMessage(new JsonMessage<>(format.valueFormat(), key, value, new ArrayList<>()));
   }
 
   private static <T> T decodeJson(InputFormat<T> format, String json)
@@ -130,7 +222,8 @@ class DebeziumFormatsTest {
     return new JsonRecordDecoder<>(format).decodeRecord(bytes, 0, bytes.length);
   }
 
-  private record JsonMessage<V>(InputFormat<V> format, String key, String value)
+  private record JsonMessage<V>(
+      InputFormat<V> format, String key, String value, List<InputFormat<?>> keyFormats)
       implements Message<V> {
     @Override
     public boolean hasValue() {
@@ -149,6 +242,7 @@ class DebeziumFormatsTest {
 
     @Override
     public <K> K decodeKey(InputFormat<K> keyFormat) throws InvalidRecordException {
+      keyFormats.add(keyFormat);
       return decodeJson(keyFormat, key);
     }
 

@@ -16,7 +16,7 @@ import java.util.UUID;
 record AvailableValues(FieldValues fields, List<String> names) implements FieldValues {
   private static final String PLACEHOLDER = "__debezium_unavailable_value";
 
-  /** They are also the elements of the placeholder of an integer array. */
+  /** They are also the elements of the placeholder of an array of numbers. */
   private static final byte[] PLACEHOLDER_BYTES = PLACEHOLDER.getBytes(UTF_8);
 
   /** The forms for a text, a binary column in two encodings, a UUID and an hstore. */
@@ -38,11 +38,23 @@ record AvailableValues(FieldValues fields, List<String> names) implements FieldV
         isPrefix =
             isPrefix
                 && elementCount < PLACEHOLDER_BYTES.length
-                && item.getString(0).equals(Byte.toString(PLACEHOLDER_BYTES[elementCount]));
+                && hasNumber(item, PLACEHOLDER_BYTES[elementCount]);
       } catch (InvalidRecordException _) {
         isPrefix = false; // The element is null or a structure.
       }
       elementCount++;
+    }
+
+    /** A decimal may be text with a scale, and a binary format's number has no text. */
+    private static boolean hasNumber(FieldValues item, byte number) throws InvalidRecordException {
+      if (item.isNull(0)) return false;
+      try {
+        String text = item.getString(0);
+        String digits = Byte.toString(number);
+        return text.startsWith(digits) && text.substring(digits.length()).matches("(\\.0*)?");
+      } catch (InvalidRecordException _) {
+        return item.getDouble(0) == number;
+      }
     }
 
     boolean isPlaceholder() {
@@ -52,7 +64,10 @@ record AvailableValues(FieldValues fields, List<String> names) implements FieldV
 
   @Override
   public String getString(int index) throws InvalidRecordException {
-    String text = fields.getString(index);
+    return checkText(index, fields.getString(index));
+  }
+
+  private String checkText(int index, String text) throws InvalidRecordException {
     if (PLACEHOLDER_TEXTS.contains(text)) throw createFailure(index);
     return text;
   }
@@ -97,6 +112,21 @@ record AvailableValues(FieldValues fields, List<String> names) implements FieldV
   }
 
   @Override
+  public boolean hasString(int index) {
+    return fields.hasString(index);
+  }
+
+  @Override
+  public boolean hasDefaultValue(int index) {
+    return fields.hasDefaultValue(index);
+  }
+
+  @Override
+  public boolean hasOtherBranch(String typeName) {
+    return fields.hasOtherBranch(typeName);
+  }
+
+  @Override
   public long getLong(int index) throws InvalidRecordException {
     return fields.getLong(index);
   }
@@ -113,11 +143,11 @@ record AvailableValues(FieldValues fields, List<String> names) implements FieldV
 
   @Override
   public String getDecimalText(int index) throws InvalidRecordException {
-    return fields.getDecimalText(index);
+    return checkText(index, fields.getDecimalText(index));
   }
 
   @Override
   public FieldValues getRecord(int index, List<String> fieldNames) throws InvalidRecordException {
-    return fields.getRecord(index, fieldNames);
+    return new AvailableValues(fields.getRecord(index, fieldNames), fieldNames);
   }
 }

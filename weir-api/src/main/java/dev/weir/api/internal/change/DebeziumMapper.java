@@ -2,6 +2,9 @@ package dev.weir.api.internal.change;
 
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.TableChange;
+import dev.weir.api.internal.FieldNames;
+import dev.weir.api.internal.table.RowImage;
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -15,40 +18,75 @@ import org.jspecify.annotations.Nullable;
 public final class DebeziumMapper<K, V>
     implements Message.Mapper<Optional<DebeziumMapper.Event<V>>, TableChange<K, V>> {
   /** One change, with the key columns of its two images for a message that has no key. */
-  record Event<V>(@Nullable V row, @Nullable FieldValues before, @Nullable FieldValues after) {}
+  record Event<V>(
+      @Nullable V row,
+      @Nullable FieldValues before,
+      @Nullable FieldValues after,
+      @Nullable RowImage<V> image) {}
 
-  private static final List<String> EVENT_FIELDS = List.of("op", "before", "after", "payload");
+  private static final List<String> EVENT_FIELDS =
+      List.of("op", "before", "after", "payload", "source");
+  private static final List<String> SOURCE_FIELDS = List.of("txId");
   private static final int OPERATION = 0;
   private static final int BEFORE = 1;
   private static final int AFTER = 2;
   private static final int PAYLOAD = 3;
+  private static final int SOURCE = 4;
 
   private final InputFormat<K> keyFormat;
   private final InputFormat<K> messageKeyFormat;
+  private final @Nullable K zeroKey;
 
   private DebeziumMapper(InputFormat<K> keyFormat) {
     this.keyFormat = keyFormat;
     messageKeyFormat = new MessageKeyFormat<>(keyFormat);
+    zeroKey = ZeroValues.decodeKey(keyFormat);
   }
 
   public static <K, V> InputFormat<TableChange<K, V>> createFormat(
       InputFormat<K> keyFormat, InputFormat<V> rowFormat) {
-    return new EventFormat<>(keyFormat.getFieldNames(), rowFormat)
+    return new EventFormat<>(listImageNames(keyFormat, rowFormat), rowFormat)
         .mapMessages(new DebeziumMapper<>(keyFormat));
+  }
+
+  /**
+   * Returns the key's columns, and then those such as {@code _id} that would pass for one of them.
+   */
+  private static List<String> listImageNames(InputFormat<?> keyFormat, InputFormat<?> rowFormat) {
+    List<String> keyNames = keyFormat.getFieldNames();
+    List<String> rowNames = rowFormat.getFieldNames();
+    FieldNames exactNames = new FieldNames(keyNames.stream().filter(rowNames::contains).toList());
+    return Stream.concat(
+            keyNames.stream(),
+            rowNames.stream().filter(name -> exactNames.findIndex(name) != FieldNames.UNKNOWN))
+        .distinct()
+        .toList();
   }
 
   @Override
   public TableChange<K, V> mapMessage(Message<Optional<Event<V>>> message)
       throws InvalidRecordException {
     Event<V> event = message.hasValue() ? message.getValue().orElse(null) : null;
-    V row = event == null ? null : event.row();
-    if (event == null || message.getKey() != null)
-      return ChangeCodecs.createChange(message.decodeKey(messageKeyFormat), row);
-    K key = readKey(row == null ? event.before() : event.after());
+    boolean hasKey = message.getKey() != null;
+    if (event == null) {
+      if (!hasKey) throw new InvalidRecordException(TableFormats.EMPTY_TOMBSTONE);
+      return TableChange.createDeletion(message.decodeKey(messageKeyFormat));
+    }
+    K key = hasKey ? message.decodeKey(messageKeyFormat) : readImageKey(event);
+    if (event.row() == null && key.equals(zeroKey)) {
+      throw new InvalidRecordException(
+          "the delete's key is 0 or empty, as Debezium writes it if the table's REPLICA IDENTITY lacks the primary key; set that to DEFAULT or FULL, and take a new snapshot. If that is the row's key, its tombstone deletes it");
+    }
+    TableChange<K, V> change = ChangeCodecs.createChange(key, event.row());
+    return event.image() == null ? change : event.image().attachTo(change);
+  }
+
+  private K readImageKey(Event<V> event) throws InvalidRecordException {
+    K key = readKey(event.row() == null ? event.before() : event.after());
     if (event.before() != null && !key.equals(readKey(event.before())))
       throw new InvalidRecordException(
           "before and after have different keys; expected the table's primary key, whose change is a delete and a create");
-    return ChangeCodecs.createChange(key, row);
+    return key;
   }
 
   private K readKey(@Nullable FieldValues image) throws InvalidRecordException {
@@ -69,9 +107,43 @@ public final class DebeziumMapper<K, V>
       boolean hasEnvelope = !message.isPresent(OPERATION) && message.isPresent(PAYLOAD);
       if (hasEnvelope && message.isNull(PAYLOAD)) return Optional.empty();
       FieldValues fields = hasEnvelope ? message.getRecord(PAYLOAD, EVENT_FIELDS) : message;
+      String operation = fields.getString(OPERATION);
+      V row = readRow(operation, fields);
+      V imageRow = operation.equals("c") ? row : operation.equals("d") ? findOldRow(fields) : null;
       return Optional.of(
           new Event<>(
-              readRow(fields), findKeyColumns(fields, BEFORE), findKeyColumns(fields, AFTER)));
+              row,
+              findKeyColumns(fields, BEFORE),
+              findKeyColumns(fields, AFTER),
+              imageRow == null ? null : new RowImage<>(imageRow, readTransaction(fields))));
+    }
+
+    /** Returns null unless {@code before} is a whole row, with more than its key and zeros. */
+    private @Nullable V findOldRow(FieldValues fields) {
+      List<String> names = rowFormat.getFieldNames();
+      FieldNames keys = FieldNames.forNames(keyNames);
+      try {
+        if (!fields.isPresent(BEFORE) || fields.isNull(BEFORE)) return null;
+        FieldValues before = fields.getRecord(BEFORE, names);
+        for (int index = 0; index < names.size(); index++) {
+          if (keys.findIndex(names.get(index)) == FieldNames.UNKNOWN
+              && ZeroValues.hasOtherValue(before, index))
+            return rowFormat.decodeFields(new AvailableValues(before, names));
+        }
+        return null;
+      } catch (InvalidRecordException | RuntimeException _) {
+        return null; // The row's constructor may refuse a part of a row too.
+      }
+    }
+
+    private static String readTransaction(FieldValues fields) {
+      try {
+        if (!fields.isPresent(SOURCE) || fields.isNull(SOURCE)) return "";
+        FieldValues source = fields.getRecord(SOURCE, SOURCE_FIELDS);
+        return source.isPresent(0) && !source.isNull(0) ? Long.toString(source.getLong(0)) : "";
+      } catch (InvalidRecordException _) {
+        return ""; // Only PostgreSQL's ids are numbers.
+      }
     }
 
     private @Nullable FieldValues findKeyColumns(FieldValues fields, int index)
@@ -81,8 +153,9 @@ public final class DebeziumMapper<K, V>
           : null;
     }
 
-    private @Nullable V readRow(FieldValues fields) throws InvalidRecordException {
-      return switch (fields.getString(OPERATION)) {
+    private @Nullable V readRow(String operation, FieldValues fields)
+        throws InvalidRecordException {
+      return switch (operation) {
         case "r", "c", "u" ->
             rowFormat.decodeFields(
                 new AvailableValues(
@@ -119,7 +192,7 @@ public final class DebeziumMapper<K, V>
       boolean hasEnvelope = names.size() > keyNames.size() && message.isPresent(keyNames.size());
       FieldValues fields = hasEnvelope ? message.getRecord(keyNames.size(), keyNames) : message;
       K key = keyFormat.decodeFields(fields);
-      if (!fields.hasUnknownJsonField()) return key;
+      if (!fields.hasUnknownJsonField() && fields.listUnknownFields().isEmpty()) return key;
       throw new InvalidRecordException(
           "the record key has more columns than %s; expected the table's whole primary key"
               .formatted(keyNames));

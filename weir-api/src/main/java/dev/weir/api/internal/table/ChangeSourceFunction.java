@@ -35,11 +35,16 @@ public final class ChangeSourceFunction<K, V>
   /** It is part of the saved format, as is the hash of {@link #computeBucket}. */
   private static final int BUCKET_COUNT = 1 << 14;
 
+  private static final int REREAD_END = 0;
+  private static final int UPDATE = 1;
+  private static final int UPDATE_WITH_IMAGE = 2;
+
   private static final String CONFLICT_ADVICE =
       "Copy the changes to an input in which each key has one partition, and start a new job on it.";
 
   private final TableSchema<K, Boolean> schema;
   private final MapState<K, StoredRow<Boolean>> entries;
+  private final ReplacedKeys<K, V> replacedKeys;
 
   /** The callbacks of a reread's checkpoint apply it completely, so it need not be saved. */
   private final Map<Integer, RereadHistory> historiesByPartition = new HashMap<>();
@@ -49,6 +54,7 @@ public final class ChangeSourceFunction<K, V>
     entries =
         registry.declareMapState(
             "keys", source.keyCodec(), source.createStateCodec(schema.createStateCodec()));
+    replacedKeys = new ReplacedKeys<>(registry, source);
   }
 
   /** Adds the function {@code name} behind {@code updates}, which a source task emits. */
@@ -90,21 +96,36 @@ public final class ChangeSourceFunction<K, V>
         "source-" + source.createChangeCodec().getSchema(),
         (delivery, output) -> {
           TableUpdate<K, V> update = delivery.update();
-          output.writeByte(update == null ? 0 : 1);
+          RowImage<V> image = update == null ? null : update.image();
+          output.writeByte(
+              update == null ? REREAD_END : image == null ? UPDATE : UPDATE_WITH_IMAGE);
           if (update == null) BroadcastOperators.writeHistory(delivery.history(), output);
           else schema.writeUpdate(update, output);
+          if (update == null || image == null) return;
+          output.writeString(image.transaction());
+          if (update.row() == null) source.rowCodec().writeValue(image.row(), output);
         },
-        input ->
-            input.readByte() == 0
-                ? new Delivery<>(0, null, BroadcastOperators.readHistory(input))
-                : new Delivery<>(0, schema.readUpdate(input), RereadHistory.EMPTY));
+        input -> {
+          int tag = input.readByte();
+          if (tag == REREAD_END)
+            return new Delivery<>(0, null, BroadcastOperators.readHistory(input));
+          TableUpdate<K, V> update = schema.readUpdate(input);
+          if (tag == UPDATE_WITH_IMAGE) {
+            String transaction = input.readString();
+            V row = update.row() == null ? source.rowCodec().readValue(input) : update.row();
+            update = update.withImage(new RowImage<>(row, transaction));
+          }
+          return new Delivery<>(0, update, RereadHistory.EMPTY);
+        });
   }
 
   @Override
   public void prefetchState(
       Delivery<K, V> delivery, KeyedContext<Long, TableChange<K, V>> context) {
     TableUpdate<K, V> update = delivery.update();
-    if (update != null) entries.prefetchValue(update.key());
+    if (update == null) return;
+    entries.prefetchValue(update.key());
+    replacedKeys.prefetchKey(update);
   }
 
   @Override
@@ -133,6 +154,8 @@ public final class ChangeSourceFunction<K, V>
       if (next != null) entries.putValue(key, checkKnown(key, next));
       return;
     }
+    if (previous != null && previous.row() != null)
+      replacedKeys.checkUpdate(update, previous.offset(), context);
     entries.putValue(key, schema.computeStoredRow(previous, presence, context, CONFLICT_ADVICE));
     context.emitRecord(ChangeCodecs.createChange(key, update.row()));
   }

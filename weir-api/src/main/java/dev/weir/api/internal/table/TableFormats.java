@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Decodes the changes of a table whose key is a {@code Long} or a {@code String}. */
 public final class TableFormats {
+  /** The detail of an invalid record that changes no row, and that a table therefore skips. */
+  public static final String EMPTY_TOMBSTONE = "the record is a tombstone without a key";
+
   private TableFormats() {}
 
   /** Returns a format for messages that have the key as text, and tombstones for deletions. */

@@ -17,10 +17,20 @@ import org.jspecify.annotations.Nullable;
  * @param generation that of the partition
  * @param gapOffset for an invalid record, see {@link
  *     dev.weir.api.source.RecordConsumer#acceptInvalidRereadRecord}; otherwise {@link #NO_GAP}
+ * @param image null unless the format knows the row that was inserted or deleted
  */
 public record TableUpdate<K, V>(
-    Kind kind, K key, @Nullable V row, long generation, long gapOffset) {
+    Kind kind,
+    K key,
+    @Nullable V row,
+    long generation,
+    long gapOffset,
+    @Nullable RowImage<V> image) {
   static final long NO_GAP = -1;
+
+  public TableUpdate(Kind kind, K key, @Nullable V row, long generation, long gapOffset) {
+    this(kind, key, row, generation, gapOffset, null);
+  }
 
   public enum Kind {
     ROW,
@@ -37,7 +47,13 @@ public record TableUpdate<K, V>(
 
   public static <K, V> TableUpdate<K, V> fromChange(TableChange<K, V> change, long generation) {
     Kind kind = change.row() == null ? Kind.DELETION : Kind.ROW;
-    return new TableUpdate<>(kind, change.key(), change.row(), generation, NO_GAP);
+    return new TableUpdate<>(
+        kind,
+        change.key(),
+        change.row(),
+        generation,
+        NO_GAP,
+        change instanceof RowImage.ChangeWithImage<K, V> known ? known.image : null);
   }
 
   public static <K, V> TableUpdate<K, V> fromReread(TableChange<K, V> change, long generation) {
@@ -49,6 +65,10 @@ public record TableUpdate<K, V>(
       TableChange<K, V> change, long generation, long gapOffset, boolean isFirstLoad) {
     Kind kind = isFirstLoad ? Kind.FIRST_LOAD_INVALID : Kind.REREAD_INVALID;
     return new TableUpdate<>(kind, change.key(), null, generation, gapOffset);
+  }
+
+  TableUpdate<K, V> withImage(RowImage<V> newImage) {
+    return new TableUpdate<>(kind, key, row, generation, gapOffset, newImage);
   }
 
   boolean isReread() {

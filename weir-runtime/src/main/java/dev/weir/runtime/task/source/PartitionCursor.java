@@ -1,6 +1,7 @@
 package dev.weir.runtime.task.source;
 
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.table.TableFormats;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.EventTime;
 import dev.weir.api.source.InvalidRecord;
@@ -162,6 +163,11 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
 
   @Override
   public boolean acceptInvalidRecord(long offset, String detail) {
+    if (consumer instanceof TableFeed && detail.equals(TableFormats.EMPTY_TOMBSTONE)) {
+      movePosition(offset);
+      recordCount++;
+      return true;
+    }
     if (!outputs.hasConsumer(SourceNode.INVALID_RECORDS)) {
       haltMessage =
           "Job halted before partition=%s offset=%d: the record is invalid (%s). To continue, resume with a job that consumes getInvalidRecords()."

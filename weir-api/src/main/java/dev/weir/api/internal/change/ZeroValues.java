@@ -1,0 +1,71 @@
+package dev.weir.api.internal.change;
+
+import dev.weir.api.source.FieldValues;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.InvalidRecordException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What Debezium writes for a required column that is outside the table's replica identity. */
+final class ZeroValues implements FieldValues {
+  private static final List<String> ZERO_TEXTS = List.of("", "0", "0.0", "false");
+
+  private ZeroValues() {}
+
+  /** Returns the key whose columns all have those values, or null if there is none. */
+  static <K> @Nullable K decodeKey(InputFormat<K> keyFormat) {
+    try {
+      return keyFormat.decodeFields(new ZeroValues());
+    } catch (InvalidRecordException | RuntimeException _) {
+      return null; // A type such as UUID, or the key's constructor, refuses the values.
+    }
+  }
+
+  /** Returns whether the field {@code index} is a scalar with any other value. */
+  static boolean hasOtherValue(FieldValues fields, int index) {
+    if (!fields.isPresent(index) || fields.isNull(index)) return false;
+    try {
+      return !ZERO_TEXTS.contains(fields.getString(index));
+    } catch (InvalidRecordException _) {
+      return isOtherNumber(fields, index);
+    }
+  }
+
+  private static boolean isOtherNumber(FieldValues fields, int index) {
+    try {
+      return fields.getDouble(index) != 0;
+    } catch (InvalidRecordException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean isPresent(int index) {
+    return true;
+  }
+
+  @Override
+  public long getLong(int index) {
+    return 0;
+  }
+
+  @Override
+  public double getDouble(int index) {
+    return 0;
+  }
+
+  @Override
+  public boolean getBoolean(int index) {
+    return false;
+  }
+
+  @Override
+  public String getString(int index) {
+    return "";
+  }
+
+  @Override
+  public String getDecimalText(int index) {
+    return "0";
+  }
+}
