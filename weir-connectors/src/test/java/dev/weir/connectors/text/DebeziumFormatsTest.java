@@ -65,6 +65,31 @@ class DebeziumFormatsTest {
   }
 
   @Test
+  void deletesKeyZeroOfDefaultReplicaIdentity() throws Exception {
+    assertThat(decodeMessage(FORMAT, "{'id':0}", "{'op':'d','before':{'id':0,'name':'','a':null}}"))
+        .isEqualTo(TableChange.createDeletion(0L));
+  }
+
+  @Test
+  void rejectsAvroDeleteWhoseKeyIsOutsideReplicaIdentity() throws Exception {
+    Schema row =
+        SchemaBuilder.record("Value").fields().requiredLong("id").requiredLong("code").endRecord();
+    Schema schema =
+        SchemaBuilder.record("Envelope")
+            .fields()
+            .name("before")
+            .type(row)
+            .noDefault()
+            .requiredString("op")
+            .endRecord();
+    var decoder = new AvroRecordDecoder<>(FORMAT, schema);
+    assertThat(decoder.decodeRecord(new byte[] {0, 0, 2, 'd'}, 0, 4))
+        .isEqualTo(TableChange.createDeletion(0L));
+    assertThatThrownBy(() -> decoder.decodeRecord(new byte[] {0, 14, 2, 'd'}, 0, 4))
+        .hasMessageContaining("REPLICA IDENTITY lacks the primary key");
+  }
+
+  @Test
   void decodesCompositeKey() throws Exception {
     assertThat(
             decodeMessage(
@@ -95,7 +120,7 @@ class DebeziumFormatsTest {
           {'id':7,'shop':1}|{'op':'d'}|more columns than [id]
           {'schema':{},'payload':{'id':7,'shop':1}}|{'op':'d'}|more columns than [id]
           {'number':7}|{'op':'d'}|id is absent
-          {'id':0}|{'op':'d','before':{'id':0,'name':'Ada'}}|REPLICA IDENTITY lacks the primary key
+          {'id':0}|{'op':'d','before':{'id':0,'name':'','unread':7}}|REPLICA IDENTITY lacks the primary key
           |{'op':'d','before':{'id':0,'name':'Ada'}}|REPLICA IDENTITY lacks the primary key
           ||tombstone without a key
           |{'op':'d','before':null}|key and before are null

@@ -17,12 +17,17 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the messages of {@link dev.weir.api.DebeziumFormats}. */
 public final class DebeziumMapper<K, V>
     implements Message.Mapper<Optional<DebeziumMapper.Event<V>>, TableChange<K, V>> {
-  /** One change, with the key columns of its two images for a message that has no key. */
+  /**
+   * One change, with the key columns of its two images for a message that has no key.
+   *
+   * @param mayLackKey whether it is a delete whose {@code before} has values, but a zero as its key
+   */
   record Event<V>(
       @Nullable V row,
       @Nullable FieldValues before,
       @Nullable FieldValues after,
-      @Nullable RowImage<V> image) {}
+      @Nullable RowImage<V> image,
+      boolean mayLackKey) {}
 
   private static final List<String> EVENT_FIELDS =
       List.of("op", "before", "after", "payload", "source");
@@ -73,7 +78,7 @@ public final class DebeziumMapper<K, V>
       return TableChange.createDeletion(message.decodeKey(messageKeyFormat));
     }
     K key = hasKey ? message.decodeKey(messageKeyFormat) : readImageKey(event);
-    if (event.row() == null && key.equals(zeroKey)) {
+    if (event.mayLackKey() && key.equals(zeroKey)) {
       throw new InvalidRecordException(
           "the delete's key is 0 or empty, as Debezium writes it if the table's REPLICA IDENTITY lacks the primary key; set that to DEFAULT or FULL, and take a new snapshot. If that is the row's key, its tombstone deletes it");
     }
@@ -110,12 +115,17 @@ public final class DebeziumMapper<K, V>
       String operation = fields.getString(OPERATION);
       V row = readRow(operation, fields);
       V imageRow = operation.equals("c") ? row : operation.equals("d") ? findOldRow(fields) : null;
+      FieldValues before = findKeyColumns(fields, BEFORE);
       return Optional.of(
           new Event<>(
               row,
-              findKeyColumns(fields, BEFORE),
+              before,
               findKeyColumns(fields, AFTER),
-              imageRow == null ? null : new RowImage<>(imageRow, readTransaction(fields))));
+              imageRow == null ? null : new RowImage<>(imageRow, readTransaction(fields)),
+              row == null
+                  && before != null
+                  && !ZeroValues.hasOtherValue(before, 0)
+                  && ZeroValues.hasOtherColumn(fields, BEFORE)));
     }
 
     /** Returns null unless {@code before} is a whole row, with more than its key and zeros. */

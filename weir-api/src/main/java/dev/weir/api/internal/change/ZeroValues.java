@@ -4,6 +4,7 @@ import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What Debezium writes for a required column that is outside the table's replica identity. */
@@ -28,6 +29,20 @@ final class ZeroValues implements FieldValues {
       return !ZERO_TEXTS.contains(fields.getString(index));
     } catch (InvalidRecordException _) {
       return isOtherNumber(fields, index);
+    }
+  }
+
+  /** Returns whether the record in the field {@code index} has any other value, in any column. */
+  static boolean hasOtherColumn(FieldValues fields, int index) throws InvalidRecordException {
+    boolean[] isFound = {false};
+    try {
+      fields.forEachEntry(index, entry -> isFound[0] |= hasOtherValue(entry, 1));
+      return isFound[0];
+    } catch (InvalidRecordException _) {
+      // Only a JSON object is also a map.
+      List<String> names = fields.getRecord(index, List.of()).listUnknownFields();
+      FieldValues columns = fields.getRecord(index, names);
+      return IntStream.range(0, names.size()).anyMatch(column -> hasOtherValue(columns, column));
     }
   }
 
