@@ -45,7 +45,8 @@ public final class BurstJob implements Job {
 
   record Request(long firstId, long rowCount) {}
 
-  record Row(long id, long version, String payload) {}
+  /** It has the request, which is the key of its function, so that upserts need no shuffle. */
+  record Row(long id, long version, String payload, long firstId, long rowCount) {}
 
   @Override
   public String getName() {
@@ -77,7 +78,7 @@ public final class BurstJob implements Job {
                 .applyFunction("emit", _ -> new EmitFunction(emitter, target));
     switch (target) {
       case APPENDS -> rows.writeAppends("rows", Row.class);
-      case UPSERTS -> rows.writeUpsertsByDerivedKey("rows", Row.class, "id");
+      case UPSERTS -> rows.writeUpserts("rows", Row.class, "id", "first_id", "row_count");
       case SHUFFLE -> writeThroughShuffle(rows);
       case MANY_SHUFFLES -> writeThroughManyShuffles(rows);
       case COMBINER -> writeThroughShuffle(rows.combineRecords(new RowCombiner()));
@@ -107,7 +108,8 @@ public final class BurstJob implements Job {
   private static void emitRows(Request request, Target target, RecordContext<Row> context) {
     for (int version = target == Target.UPSERTS ? 0 : 1; version <= 1; version++) {
       for (long id = request.firstId(); id < request.firstId() + request.rowCount(); id++)
-        context.emitRecord(new Row(id, version, createPayload(id)));
+        context.emitRecord(
+            new Row(id, version, createPayload(id), request.firstId(), request.rowCount()));
     }
   }
 
