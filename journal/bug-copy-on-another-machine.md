@@ -23,4 +23,4 @@ In the first case they must delete old checkpoints and a deleted savepoint; in t
 Only a fact that the copy does not preserve can tell the cases apart.
 
 **Considered.** The addresses of an external ensemble are such a fact only sometimes. A copy can have the same ones, on loopback or in another network, and the original may change all of them,
-so the check would miss copies and stop valid clusters. Keeping the checkpoint of each start forever would grow the store without a bound.
+so the check would miss copies and stop valid clusters. Keeping the checkpoint of each start forever would grow the store without a bound. It is now [kept for three days](cold-starts.md).

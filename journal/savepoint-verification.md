@@ -1,5 +1,7 @@
 # Verifying a savepoint without reading 2 TB
 
+This now applies only to an upgrade before its switch, and to the hourly pass: [all else reads every table](bug-unread-damage-confirmed.md).
+
 ## Problem
 
 [Each savepoint, stop and upgrade](bug-damaged-table-in-savepoint.md) read all tables through the leader, at 0.4 to 1.2 GB/s. For 2 TB that is 27 to 81 minutes, whatever the worker count.

@@ -34,7 +34,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 ## Limits
 
-- If two copies of a job's record run at once, each may win another sink. Both halt, but each may have collected state of the other.
+- Of two copies of a job's record, [the first sink selects one](cold-starts.md).
 - After the loss of the metadata, a partial Kafka commit of a job that combines checkpoints is not repaired, because only the record had its range.
 - A planned restart of such a job publishes before it switches, not meanwhile.
 - `weir state inspect` verifies the staged rows of only the checkpoints that the record lists.

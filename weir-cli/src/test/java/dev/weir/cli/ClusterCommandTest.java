@@ -16,6 +16,22 @@ import org.junit.jupiter.api.Test;
 
 class ClusterCommandTest extends ProcessTest {
   @Test
+  void omittedFlagsKeepTheBackupsOfASchedule() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1 --coordinators 1");
+    weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
+    String schedule = "schedule counting --cluster cluster --every 1h --keep ";
+    weir.runCommand(schedule + "5 --backup-to site2");
+    Path manifests = directory.resolve("site2/jobs/_backup-counting/backups");
+
+    assertThat(weir.readJson(schedule + "10").at("/schedule/backup/kept_count").asInt()).isEqualTo(10);
+    for (int count = 0; count < 4; count++) {
+      waitForProgress(output);
+      weir.runCommand("backup counting --cluster cluster --to site2");
+    }
+    assertThat(manifests.toFile().list()).hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @Test
   void operatesJobWithExactOutput() throws Exception {
     weir.runCommand("cluster start --directory cluster --workers 2");
     weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");

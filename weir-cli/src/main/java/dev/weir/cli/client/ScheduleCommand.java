@@ -28,10 +28,10 @@ public final class ScheduleCommand extends ControlCommands.JobCommand {
   @Option(
       names = "--backup-to",
       paramLabel = "LOCATION",
-      description = "Take a backup after each savepoint, as weir backup --to does.")
+      description = "Take a backup after each savepoint, as weir backup --to does. Default: the current target; --off ends it.")
   private @Nullable String backupLocation;
 
-  @Option(names = "--backup-name", paramLabel = "NAME", description = "Default: JOB.")
+  @Option(names = "--backup-name", paramLabel = "NAME", description = "Default: the current name, or JOB.")
   private @Nullable String backupName;
 
   @Option(names = "--off", description = "End the schedule. Its savepoints and backups stay.")
@@ -44,24 +44,23 @@ public final class ScheduleCommand extends ControlCommands.JobCommand {
     boolean hasSettings = interval != null || keptCount != null || backupLocation != null;
     if (isOff && hasSettings)
       throw new ConfigurationException("--off cannot be given with the flags of a schedule");
-    if (isOff || hasSettings) client.setSchedule(jobName, isOff ? null : createSchedule());
+    if (isOff || hasSettings) client.setSchedule(jobName, isOff ? null : createSchedule(client));
     ScheduledSavepoints scheduled = client.getSchedule(jobName);
     return new Result(scheduled, describeSchedule(scheduled));
   }
 
-  private SavepointSchedule createSchedule() {
+  private SavepointSchedule createSchedule(ApiClient client) {
     if (interval == null || keptCount == null)
       throw new ConfigurationException("A schedule needs --every and --keep");
+    SavepointSchedule current = client.getSchedule(jobName).schedule();
+    BackupRequest kept = current == null ? null : current.backup();
+    String location = kept == null ? null : kept.location();
+    if (backupLocation != null) location = BackupCommand.resolveLocation(backupLocation);
+    String name = Objects.requireNonNullElse(backupName, kept == null ? jobName : kept.name());
     return new SavepointSchedule(
         interval.toMillis(),
         keptCount,
-        backupLocation == null
-            ? null
-            : new BackupRequest(
-                BackupCommand.resolveLocation(backupLocation),
-                Objects.requireNonNullElse(backupName, jobName),
-                /* savepoint= */ null,
-                keptCount));
+        location == null ? null : new BackupRequest(location, name, /* savepoint= */ null, keptCount));
   }
 
   private String describeSchedule(ScheduledSavepoints scheduled) {

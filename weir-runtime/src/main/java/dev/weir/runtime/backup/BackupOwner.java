@@ -15,26 +15,30 @@ import java.util.Set;
 /**
  * Gives a {@link BackupSet} to the job {@code jobId}. Its methods block.
  *
- * <p>Invariant: a job writes to a set only if the set's complete backups are its own, or if it has
+ * <p>Invariant: a job completes a backup only if the set's complete backups are its own, or if it has
  * none and a listing after the upload of the job's marker has shown no other job's. Of two jobs
  * that begin together, at most one therefore continues.
  */
 record BackupOwner(BackupTarget target, BackupSet backups, String jobId) {
   private static final String MARKER_PREFIX = "owners/";
 
-  /** Throws a refusal if the set belongs to another job. */
-  void claimBackups(String uniqueId) throws IOException {
+  /** Throws a refusal if the set belongs to another job. Returns whether it has a backup of this one. */
+  boolean checkOwner() throws IOException {
     Set<String> backupJobIds = readBackupJobIds();
-    checkOnlyOwner(backupJobIds);
-    List<String> markerJobIds = listMarkerJobIds();
-    if (backupJobIds.isEmpty()) checkOnlyOwner(markerJobIds);
-    if (markerJobIds.contains(jobId)) return;
+    checkOnlyOwner(backupJobIds.isEmpty() ? listMarkerJobIds() : backupJobIds);
+    return !backupJobIds.isEmpty();
+  }
+
+  /** Directly precedes the upload of a manifest, so that a failed backup reserves nothing. */
+  void claimBackups(String uniqueId) throws IOException {
+    boolean hasBackup = checkOwner();
+    if (listMarkerJobIds().contains(jobId)) return;
     String markerName =
         backups
             .getObjects()
             .uploadObject(new UploadNames(MARKER_PREFIX + jobId + "/" + uniqueId), new byte[1]);
-    if (!backupJobIds.isEmpty()) return;
-    markerJobIds = listMarkerJobIds();
+    if (hasBackup) return;
+List<String> markerJobIds = listMarkerJobIds();
     if (!markerJobIds.stream().allMatch(jobId::equals))
       backups.getObjects().deleteObjects(List.of(markerName));
     checkOnlyOwner(markerJobIds);

@@ -1,5 +1,7 @@
 package dev.weir.runtime.backup;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -25,8 +27,16 @@ public record BackupTarget(String location, String name) {
 
   /** Returns a short text that identifies this target. */
   public String computeId() {
-    return ContentObjects.computeDigest((name + "@" + normalizeLocation()).getBytes(UTF_8))
-        .substring(0, ID_LENGTH);
+    return computeDigest(name + "@" + normalizeLocation());
+  }
+
+  /** Returns a short text that identifies the store, whatever the name. */
+  public String computeLocationId() {
+    return computeDigest(normalizeLocation());
+  }
+
+  private static String computeDigest(String text) {
+    return ContentObjects.computeDigest(text.getBytes(UTF_8)).substring(0, ID_LENGTH);
   }
 
   private String normalizeLocation() {
@@ -53,23 +63,29 @@ public record BackupTarget(String location, String name) {
    * again, because its file system may be unmounted.
    */
   ObjectStore openStoreForBackup(JobRecord job) throws IOException {
-    if (!hasHadBackup(job)) return createStore();
+    List<String> usedIds = listUsedIds(job);
+    if (location.contains("://") || !usedIds.contains(computeLocationId())) return createStore();
+    String prefix = usedIds.contains(computeId()) ? BackupSet.getPrefix(name) : JobRecord.JOBS_PREFIX;
     try {
-      return openStore();
+      return ObjectStores.openExistingStore(location, prefix.replaceFirst("/$", ""));
     } catch (AbsentDirectoryException _) {
       throw RequestException.createRefusal(
           "The directory %s had backups of this job, and is absent. Mount its file system. If you have deleted it, create it again."
-              .formatted(Path.of(location, BackupSet.getPrefix(name))));
+              .formatted(Path.of(location, prefix)));
     }
   }
 
   /** A record of version 5 knows only the target of its schedule. */
-  private boolean hasHadBackup(JobRecord job) {
+  private static List<String> listUsedIds(JobRecord job) {
     SavepointSchedule schedule = job.scheduled().schedule();
     BackupRequest scheduled =
         schedule == null || job.scheduled().backupCheckpoint() == 0 ? null : schedule.backup();
-    return job.savepointLog().backupTargetIds().contains(computeId())
-        || (scheduled != null && equals(new BackupTarget(scheduled.location(), scheduled.name())));
+    List<String> ids = new ArrayList<>(job.savepointLog().backupTargetIds());
+    if (scheduled != null) {
+      BackupTarget target = new BackupTarget(scheduled.location(), scheduled.name());
+      ids.addAll(List.of(target.computeId(), target.computeLocationId()));
+    }
+    return ids;
   }
 
   /** Returns the checkpoints of the complete backups. */

@@ -92,7 +92,7 @@ public final class BackupWriter implements AutoCloseable {
 
   /** Copies the job's definition, and returns the work for the workers. */
   public List<TableCopy> planCopies() throws IOException {
-    new BackupOwner(target, backups, job.id()).claimBackups(scheduler.createUniqueId());
+    var _ = new BackupOwner(target, backups, job.id()).checkOwner();
     Map.Entry<Long, ObjectInfo> latestObject = backups.listBackups().lastEntry();
     if (latestObject != null) readLatestBackup(latestObject.getKey());
     String definition = configuration.definitionObject();
@@ -201,7 +201,8 @@ public final class BackupWriter implements AutoCloseable {
             .findLosses(
                 stored.streamHandles().toList(), List.of(), scheduler.getReadAheadExecutor());
     for (IOException loss : losses.values()) throw loss;
-    backups.storeManifest(
+    new BackupOwner(target, backups, job.id()).claimBackups(uniqueId);
+backups.storeManifest(
         new BackupManifest(
             job.id(),
             copy.createRef(manifestObject, checkpoint.triggerEpochMillis()),

@@ -1,5 +1,7 @@
 package dev.weir.testkit.verification;
 
+import dev.weir.testkit.simulation.ClusterClient;
+import dev.weir.runtime.control.JobStatus;
 import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
 import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -223,6 +225,8 @@ final class BackupTest {
 
           assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3))
               .hasMessageContaining("Mount its file system");
+          assertThatThrownBy(() -> run.sendRequest(control -> control.createBackup(JOB_NAME, new BackupRequest(directory.toString(), "weekly", null, 3))))
+              .hasMessageContaining("Mount its file system");
           assertThat(directory).doesNotExist();
 
           Files.createDirectories(directory.resolve(PREFIX));
@@ -289,6 +293,42 @@ final class BackupTest {
                       .settings()
                       .clockJumpDecisions())
               .isEqualTo(Map.of("0:5000", false));
+        });
+  }
+
+  @Test
+  void failedFirstBackupReservesNoName() {
+    runScript(
+        () -> {
+          startOtherJob();
+          run.cluster.crashNode("worker0", Duration.ofMinutes(1).toNanos());
+          assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3)).hasMessageContaining("No worker");
+          run.sleepFor(Duration.ofMinutes(1));
+
+          verifyBackup(createBackup("other", null, 3).checkpoint());
+        });
+  }
+
+  @Test
+  void reportsAHungBackupWhichBlocksNoOtherTarget(@TempDir Path otherDirectory) {
+    runScript(
+        () -> {
+          AtomicBoolean isHung = new AtomicBoolean(true);
+          startJobWithSecondInput(
+              "fingerprintPositions",
+              (_, original) -> {
+                if (isHung.get()) run.sleepFor(Duration.ofHours(1));
+                return original.call();
+              });
+          CompletableFuture<BackupResult> hung = startBackup("other");
+          run.sleepFor(Duration.ofSeconds(70));
+          isHung.set(false);
+          run.sendRequest(control -> control.createBackup("other", new BackupRequest(otherDirectory.toString(), NAME, null, 3)));
+
+          JobStatus status = new ClusterClient(run.cluster).findJobStatus("other").orElseThrow();
+          assertThat(hung).isNotDone();
+          assertThat(status.isDegraded()).isTrue();
+          assertThat(status.message()).contains("has made no progress");
         });
   }
 

@@ -1,5 +1,8 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.api.Durations;
+import java.time.Duration;
+import java.util.HashMap;
 import static dev.weir.runtime.control.RequestException.createRefusal;
 
 import dev.weir.runtime.backup.BackupTarget;
@@ -30,18 +33,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a job's backups, one at a time. The job's record has only the targets, so a backup ends with
+ * Runs a job's backups, one at a time for each target. The job's record has only the targets, so a backup ends with
  * the term, and a repetition uses what it has copied. Runs in the leader's event loop.
  */
 public final class JobBackups {
   private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
 
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
+
+  /** One backup in progress. */
+  private final class Run {
+    final BackupRequest request;
+    final boolean needsInput;
+    int partCount;
+    int donePartCount;
+    long progressNanos = job.leader().getNanos();
+
+    Run(BackupRequest request, boolean needsInput) {
+      this.request = request;
+      this.needsInput = needsInput;
+    }
+
+    <T> CompletableFuture<T> countProgress(CompletableFuture<T> step) {
+      return step.whenComplete((_, _) -> progressNanos = job.leader().getNanos());
+    }
+  }
+
   private final JobController controller;
   private final JobContext job;
-  private CompletableFuture<?> latestBackup = CompletableFuture.completedFuture(null);
-
-  /** The work on the tables of the running backup. */
-  private List<CompletableFuture<TableCopy.Result>> runningCopies = List.of();
+  private final Map<String, CompletableFuture<?>> latestBackupsByTargetId = new HashMap<>();
+  private final List<Run> runs = new ArrayList<>();
 
   JobBackups(JobController controller) {
     this.controller = controller;
@@ -58,10 +79,12 @@ public final class JobBackups {
   }
 
   private CompletableFuture<BackupResult> queueBackup(BackupRequest request, boolean needsInput) {
+    String targetId = new BackupTarget(request.location(), request.name()).computeId();
     CompletableFuture<BackupResult> result =
-        latestBackup.exceptionally(_ -> null).thenCompose(_ -> startBackup(request, needsInput));
-    latestBackup = result;
-    return result;
+        latestBackupsByTargetId.getOrDefault(targetId, CompletableFuture.allOf())
+            .exceptionally(_ -> null).thenCompose(_ -> startBackup(request, needsInput));
+    latestBackupsByTargetId.put(targetId, result);
+    return result.whenComplete((_, _) -> latestBackupsByTargetId.remove(targetId, result));
   }
 
   private CompletableFuture<BackupResult> startBackup(BackupRequest request, boolean needsInput) {
@@ -77,15 +100,12 @@ public final class JobBackups {
     return job.retained()
         .retainForCopy(
             new PendingCopy(checkpoint, target),
-            () -> writeBackup(request, needsInput, target, record, checkpoint));
+            () -> writeBackup(new Run(request, needsInput), target, record, checkpoint));
   }
 
   private CompletableFuture<BackupResult> writeBackup(
-      BackupRequest request,
-      boolean needsInput,
-      BackupTarget target,
-      JobRecord record,
-      CheckpointRef checkpoint) {
+      Run run, BackupTarget target, JobRecord record, CheckpointRef checkpoint) {
+runs.add(run);
     return callStores(
             () ->
                 new BackupWriter(
@@ -96,10 +116,10 @@ public final class JobBackups {
                     job.leader().platform().scheduler()))
         .thenCompose(
             writer ->
-                callStores(writer::planCopies)
-                    .thenCompose(copies -> runCopies(request, needsInput, record, writer, copies))
+                run.countProgress(callStores(writer::planCopies))
+                    .thenCompose(copies -> runCopies(run, record, writer, copies))
                     .whenComplete((_, _) -> closeWriter(writer)))
-        .whenComplete((_, _) -> runningCopies = List.of())
+        .whenComplete((_, _) -> runs.remove(run))
         .thenCompose(result -> recordTarget(record.id(), target).thenApply(_ -> result));
   }
 
@@ -109,26 +129,27 @@ public final class JobBackups {
             record ->
                 record.id().equals(jobId)
                     ? record.withSavepointLog(
-                        record.savepointLog().withBackupTarget(target.computeId()))
+                        record.savepointLog().withBackupTarget(target.computeId()).withBackupTarget(target.computeLocationId()))
                     : record);
   }
 
   Optional<String> findProgress() {
-    long doneCount = runningCopies.stream().filter(CompletableFuture::isDone).count();
-    return runningCopies.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "A backup has copied or verified %d of its %d parts."
-                .formatted(doneCount, runningCopies.size()));
+    return runs.stream().filter(run -> run.partCount > 0).findFirst()
+        .map(run -> "A backup has copied or verified %d of its %d parts.".formatted(run.donePartCount, run.partCount));
+  }
+
+  /** A call to a hung file system never fails. */
+  Optional<String> findStall() {
+    return runs.stream()
+        .filter(run -> job.leader().getMillisSince(run.progressNanos) > STALL_TIMEOUT.toMillis())
+        .findFirst()
+        .map(run -> "The backup to %s has made no progress for over %s.".formatted(run.request.location(), Durations.formatDuration(STALL_TIMEOUT)));
   }
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */
   private CompletableFuture<BackupResult> runCopies(
-      BackupRequest request,
-      boolean needsInput,
-      JobRecord record,
-      BackupWriter writer,
-      List<TableCopy> copies) {
+      Run run, JobRecord record, BackupWriter writer, List<TableCopy> copies) {
+BackupRequest request = run.request;
     StoreRequests.Group requests =
         job.leader().storeRequests().createGroup(StoreRequests.Priority.BULK);
     CheckpointManifest manifest = writer.getManifest();
@@ -149,13 +170,13 @@ public final class JobBackups {
             Report.BackupPrepared.class)
         .thenCompose(
             prepared -> {
-              if (needsInput && !prepared.failuresBySource().isEmpty())
+              if (run.needsInput && !prepared.failuresBySource().isEmpty())
                 throw createRefusal(
                     "Cannot take the backup: "
                         + prepared.failuresBySource().values().iterator().next());
               List<CompletableFuture<TableCopy.Result>> results =
-                  copies.stream().map(copy -> copyTables(requests, copy)).toList();
-              runningCopies = results;
+                  copies.stream().map(copy -> run.countProgress(copyTables(requests, copy)).whenComplete((_, _) -> run.donePartCount++)).toList();
+              run.partCount = copies.size();
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                   .thenCompose(
                       _ -> controller.getPublicationWaits().awaitPublication(manifest.checkpoint()))
