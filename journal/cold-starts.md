@@ -17,6 +17,7 @@ If no worker is that old, the attempt is a *cold start*, and may be a copy's. A 
 
 **Wrong guesses.** Letting the other sinks publish their old backlog seemed harmless, but a sink beyond the other copy's recorded range halts that copy.
 One checkpoint beyond a full backlog, to give the first sink something new, broke the limit of the backlog in simulator seed 3000000008. With a full backlog, the other sinks now catch up first.
+A test of the fix found that a dead first sink could no longer be dropped, because the upgrade waited for a deferred sink. A sink that an upgrade changes now publishes at once.
 
 **Cost.** For three days after a cold start, the store also holds what has since been replaced of that checkpoint, even if it was a savepoint that is deleted.
 A cluster directory that has both stores, and `weir run`, keep nothing.
@@ -27,7 +28,7 @@ A cluster directory that has both stores, and `weir run`, keep nothing.
 
 - A copy that is told to delete the job or an older savepoint, erases a key, or runs for over three days, deletes the original's objects. So does one that runs beside its original with a copy of the output.
   After a restart the same steps must delete, or the store grows without a bound. Expected failure: `stores/copied-zookeeper-deletes-job`.
-- Copies can still each win a sink if the original never stopped, or if one begins with a full backlog, and each reaches only the sink that it wins.
+- Copies can still each win a sink if the original never stopped, or if one begins with a full backlog or has a sink upgraded, and each reaches only the sink that it wins.
 
 ## A restore cannot fence the first site
 

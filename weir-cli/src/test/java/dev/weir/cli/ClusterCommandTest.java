@@ -23,7 +23,8 @@ class ClusterCommandTest extends ProcessTest {
     weir.runCommand(schedule + "5 --backup-to site2");
     Path manifests = directory.resolve("site2/jobs/_backup-counting/backups");
 
-    assertThat(weir.readJson(schedule + "10").at("/schedule/backup/kept_count").asInt()).isEqualTo(10);
+    assertThat(weir.readJson(schedule + "10").at("/schedule/backup/kept_count").asInt())
+        .isEqualTo(10);
     for (int count = 0; count < 4; count++) {
       waitForProgress(output);
       weir.runCommand("backup counting --cluster cluster --to site2");

@@ -28,10 +28,14 @@ public final class ScheduleCommand extends ControlCommands.JobCommand {
   @Option(
       names = "--backup-to",
       paramLabel = "LOCATION",
-      description = "Take a backup after each savepoint, as weir backup --to does. Default: the current target; --off ends it.")
+      description =
+          "Take a backup after each savepoint, as weir backup --to does. Default: the current target; --off ends it.")
   private @Nullable String backupLocation;
 
-  @Option(names = "--backup-name", paramLabel = "NAME", description = "Default: the current name, or JOB.")
+  @Option(
+      names = "--backup-name",
+      paramLabel = "NAME",
+      description = "Default: the current name, or JOB.")
   private @Nullable String backupName;
 
   @Option(names = "--off", description = "End the schedule. Its savepoints and backups stay.")
@@ -60,7 +64,9 @@ public final class ScheduleCommand extends ControlCommands.JobCommand {
     return new SavepointSchedule(
         interval.toMillis(),
         keptCount,
-        location == null ? null : new BackupRequest(location, name, /* savepoint= */ null, keptCount));
+        location == null
+            ? null
+            : new BackupRequest(location, name, /* savepoint= */ null, keptCount));
   }
 
   private String describeSchedule(ScheduledSavepoints scheduled) {

@@ -15,14 +15,17 @@ import java.util.Set;
 /**
  * Gives a {@link BackupSet} to the job {@code jobId}. Its methods block.
  *
- * <p>Invariant: a job completes a backup only if the set's complete backups are its own, or if it has
- * none and a listing after the upload of the job's marker has shown no other job's. Of two jobs
+ * <p>Invariant: a job completes a backup only if the set's complete backups are its own, or if it
+ * has none and a listing after the upload of the job's marker has shown no other job's. Of two jobs
  * that begin together, at most one therefore continues.
  */
 record BackupOwner(BackupTarget target, BackupSet backups, String jobId) {
   private static final String MARKER_PREFIX = "owners/";
 
-  /** Throws a refusal if the set belongs to another job. Returns whether it has a backup of this one. */
+  /**
+   * Throws a refusal if the set belongs to another job. Returns whether it has a backup of this
+   * one.
+   */
   boolean checkOwner() throws IOException {
     Set<String> backupJobIds = readBackupJobIds();
     checkOnlyOwner(backupJobIds.isEmpty() ? listMarkerJobIds() : backupJobIds);
@@ -38,7 +41,7 @@ record BackupOwner(BackupTarget target, BackupSet backups, String jobId) {
             .getObjects()
             .uploadObject(new UploadNames(MARKER_PREFIX + jobId + "/" + uniqueId), new byte[1]);
     if (hasBackup) return;
-List<String> markerJobIds = listMarkerJobIds();
+    List<String> markerJobIds = listMarkerJobIds();
     if (!markerJobIds.stream().allMatch(jobId::equals))
       backups.getObjects().deleteObjects(List.of(markerName));
     checkOnlyOwner(markerJobIds);

@@ -1,7 +1,5 @@
 package dev.weir.runtime.backup;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.runtime.checkpoint.JobRecord;
@@ -14,7 +12,9 @@ import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 
@@ -65,7 +65,8 @@ public record BackupTarget(String location, String name) {
   ObjectStore openStoreForBackup(JobRecord job) throws IOException {
     List<String> usedIds = listUsedIds(job);
     if (location.contains("://") || !usedIds.contains(computeLocationId())) return createStore();
-    String prefix = usedIds.contains(computeId()) ? BackupSet.getPrefix(name) : JobRecord.JOBS_PREFIX;
+    String prefix =
+        usedIds.contains(computeId()) ? BackupSet.getPrefix(name) : JobRecord.JOBS_PREFIX;
     try {
       return ObjectStores.openExistingStore(location, prefix.replaceFirst("/$", ""));
     } catch (AbsentDirectoryException _) {

@@ -200,9 +200,13 @@ public final class BackupWriter implements AutoCloseable {
         new ObjectAudit(backups.getObjects())
             .findLosses(
                 stored.streamHandles().toList(), List.of(), scheduler.getReadAheadExecutor());
-    for (IOException loss : losses.values()) throw loss;
-    new BackupOwner(target, backups, job.id()).claimBackups(uniqueId);
-backups.storeManifest(
+    BackupOwner owner = new BackupOwner(target, backups, job.id());
+    for (IOException loss : losses.values()) {
+      var _ = owner.checkOwner(); // A job that has won the name deletes the other's copies.
+      throw loss;
+    }
+    owner.claimBackups(uniqueId);
+    backups.storeManifest(
         new BackupManifest(
             job.id(),
             copy.createRef(manifestObject, checkpoint.triggerEpochMillis()),

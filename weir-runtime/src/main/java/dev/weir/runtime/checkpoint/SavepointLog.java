@@ -8,7 +8,8 @@ import java.util.stream.Stream;
  *
  * @param leases of the savepoints that no operator has asked for
  * @param unconfirmed the savepoints of upgrades whose tables have not all been read intact
- * @param backupTargetIds identify the latest targets, and their stores, that have had a backup of this job
+ * @param backupTargetIds identify the latest targets, and their stores, that have had a backup of
+ *     this job
  */
 public record SavepointLog(
     List<Lease> leases, List<Long> unconfirmed, List<String> backupTargetIds) {

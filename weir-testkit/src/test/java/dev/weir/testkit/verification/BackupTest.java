@@ -1,7 +1,5 @@
 package dev.weir.testkit.verification;
 
-import dev.weir.testkit.simulation.ClusterClient;
-import dev.weir.runtime.control.JobStatus;
 import static dev.weir.testkit.verification.CountingCluster.JOB_NAME;
 import static dev.weir.testkit.verification.CountingCluster.KEY_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +14,7 @@ import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.storage.DirectoryObjectStore;
@@ -23,6 +22,7 @@ import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.SimulatedSink;
 import dev.weir.testkit.simulation.SimulatedSource;
@@ -225,7 +225,13 @@ final class BackupTest {
 
           assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3))
               .hasMessageContaining("Mount its file system");
-          assertThatThrownBy(() -> run.sendRequest(control -> control.createBackup(JOB_NAME, new BackupRequest(directory.toString(), "weekly", null, 3))))
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(
+                          control ->
+                              control.createBackup(
+                                  JOB_NAME,
+                                  new BackupRequest(directory.toString(), "weekly", null, 3))))
               .hasMessageContaining("Mount its file system");
           assertThat(directory).doesNotExist();
 
@@ -302,7 +308,8 @@ final class BackupTest {
         () -> {
           startOtherJob();
           run.cluster.crashNode("worker0", Duration.ofMinutes(1).toNanos());
-          assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3)).hasMessageContaining("No worker");
+          assertThatThrownBy(() -> createBackup(JOB_NAME, null, 3))
+              .hasMessageContaining("No worker");
           run.sleepFor(Duration.ofMinutes(1));
 
           verifyBackup(createBackup("other", null, 3).checkpoint());
@@ -323,7 +330,10 @@ final class BackupTest {
           CompletableFuture<BackupResult> hung = startBackup("other");
           run.sleepFor(Duration.ofSeconds(70));
           isHung.set(false);
-          run.sendRequest(control -> control.createBackup("other", new BackupRequest(otherDirectory.toString(), NAME, null, 3)));
+          run.sendRequest(
+              control ->
+                  control.createBackup(
+                      "other", new BackupRequest(otherDirectory.toString(), NAME, null, 3)));
 
           JobStatus status = new ClusterClient(run.cluster).findJobStatus("other").orElseThrow();
           assertThat(hung).isNotDone();

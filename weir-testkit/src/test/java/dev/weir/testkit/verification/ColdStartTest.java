@@ -7,7 +7,10 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.ColdStartLog;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobState;
+import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
@@ -116,6 +119,34 @@ final class ColdStartTest {
 
           assertThat(getLastCheckpoint(secondSink))
               .isGreaterThan(getLastCheckpoint(firstSink) + 10);
+        });
+  }
+
+  @Test
+  void upgradeDropsAFirstSinkThatIsDownAfterAColdStart() {
+    run.runScript(
+        () -> {
+          startJobWithTwoSinks();
+          firstSink.setRefusesCommits(true);
+          startCopy(run.createCopy());
+          JobSubmission upgrade =
+              new JobSubmission(
+                      TWO_SINK_JOB,
+                      new JobDefinition(
+                          JOB_NAME,
+                          null,
+                          Map.of("output", "second", "second-input", "second"),
+                          "/",
+                          Map.of()),
+                      new JobSettings(1, 1000, 1, Map.of()),
+                      true,
+                      null)
+                  .withDroppedNames(List.of("sink:default", "flag:second-output"));
+          run.sendRequest(control -> control.upgradeJob(upgrade).thenApply(_ -> true));
+          long checkpoint = getLastCheckpoint(secondSink);
+          run.sleepFor(DELAY);
+
+          assertThat(getLastCheckpoint(secondSink)).isGreaterThan(checkpoint + 10);
         });
   }
 

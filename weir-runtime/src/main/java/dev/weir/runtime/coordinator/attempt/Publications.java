@@ -90,7 +90,7 @@ public final class Publications {
     boolean awaitsFirstSink = awaitsFirstSink();
     controllersBySink.forEach(
         (sink, controller) -> {
-          if (awaitsFirstSink && !sink.equals(getFirstSink())) return;
+          if (awaitsFirstSink && isDeferred(sink)) return;
           controller.publishNext(
               awaitsFirstSink
                   || hasEnded
@@ -98,6 +98,16 @@ public final class Publications {
                   || listener.awaitsPublication(sink)
                   || listener.listAwaitedSinks().contains(sink));
         });
+  }
+
+  /** An upgrade that changes a sink may be the one that drops the first, so it never waits. */
+  private boolean isDeferred(String sink) {
+    return !sink.equals(getFirstSink()) && !listener.listAwaitedSinks().contains(sink);
+  }
+
+  private String describeDeferral() {
+    return "After a start of all processes, the other sinks wait for the sink %s."
+        .formatted(getFirstSink());
   }
 
   private String getFirstSink() {
@@ -229,13 +239,7 @@ public final class Publications {
         streamControllers()
             .flatMap(controller -> controller.findOutage().stream())
             .findFirst()
-            .map(
-                cause ->
-                    awaitsFirstSink()
-                        ? cause
-                            + " After a start of all processes, the other sinks wait for the sink %s."
-                                .formatted(getFirstSink())
-                        : cause);
+            .map(cause -> awaitsFirstSink() ? cause + " " + describeDeferral() : cause);
     return findFullSink()
         .map(
             sink ->
@@ -247,6 +251,7 @@ public final class Publications {
 
   /** Returns a sentence on the step that the current publication of {@code sink} waits for. */
   public Optional<String> findCurrentStep(String sink) {
+    if (awaitsFirstSink() && isDeferred(sink)) return Optional.of(describeDeferral());
     return Optional.ofNullable(controllersBySink.get(sink))
         .flatMap(PublicationController::findCurrentStep);
   }

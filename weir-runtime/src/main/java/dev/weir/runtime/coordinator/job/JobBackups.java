@@ -1,10 +1,8 @@
 package dev.weir.runtime.coordinator.job;
 
-import dev.weir.api.Durations;
-import java.time.Duration;
-import java.util.HashMap;
 import static dev.weir.runtime.control.RequestException.createRefusal;
 
+import dev.weir.api.Durations;
 import dev.weir.runtime.backup.BackupTarget;
 import dev.weir.runtime.backup.BackupWriter;
 import dev.weir.runtime.backup.TableCopy;
@@ -22,7 +20,9 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.state.StateHandle;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a job's backups, one at a time for each target. The job's record has only the targets, so a backup ends with
- * the term, and a repetition uses what it has copied. Runs in the leader's event loop.
+ * Runs a job's backups, one at a time for each target. The job's record has only the targets, so a
+ * backup ends with the term, and a repetition uses what it has copied. Runs in the leader's event
+ * loop.
  */
 public final class JobBackups {
   private static final Logger LOG = LoggerFactory.getLogger(JobBackups.class);
@@ -81,8 +82,10 @@ public final class JobBackups {
   private CompletableFuture<BackupResult> queueBackup(BackupRequest request, boolean needsInput) {
     String targetId = new BackupTarget(request.location(), request.name()).computeId();
     CompletableFuture<BackupResult> result =
-        latestBackupsByTargetId.getOrDefault(targetId, CompletableFuture.allOf())
-            .exceptionally(_ -> null).thenCompose(_ -> startBackup(request, needsInput));
+        latestBackupsByTargetId
+            .getOrDefault(targetId, CompletableFuture.allOf())
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> startBackup(request, needsInput));
     latestBackupsByTargetId.put(targetId, result);
     return result.whenComplete((_, _) -> latestBackupsByTargetId.remove(targetId, result));
   }
@@ -105,7 +108,7 @@ public final class JobBackups {
 
   private CompletableFuture<BackupResult> writeBackup(
       Run run, BackupTarget target, JobRecord record, CheckpointRef checkpoint) {
-runs.add(run);
+    runs.add(run);
     return callStores(
             () ->
                 new BackupWriter(
@@ -129,13 +132,21 @@ runs.add(run);
             record ->
                 record.id().equals(jobId)
                     ? record.withSavepointLog(
-                        record.savepointLog().withBackupTarget(target.computeId()).withBackupTarget(target.computeLocationId()))
+                        record
+                            .savepointLog()
+                            .withBackupTarget(target.computeId())
+                            .withBackupTarget(target.computeLocationId()))
                     : record);
   }
 
   Optional<String> findProgress() {
-    return runs.stream().filter(run -> run.partCount > 0).findFirst()
-        .map(run -> "A backup has copied or verified %d of its %d parts.".formatted(run.donePartCount, run.partCount));
+    return runs.stream()
+        .filter(run -> run.partCount > 0)
+        .findFirst()
+        .map(
+            run ->
+                "A backup has copied or verified %d of its %d parts."
+                    .formatted(run.donePartCount, run.partCount));
   }
 
   /** A call to a hung file system never fails. */
@@ -143,13 +154,16 @@ runs.add(run);
     return runs.stream()
         .filter(run -> job.leader().getMillisSince(run.progressNanos) > STALL_TIMEOUT.toMillis())
         .findFirst()
-        .map(run -> "The backup to %s has made no progress for over %s.".formatted(run.request.location(), Durations.formatDuration(STALL_TIMEOUT)));
+        .map(
+            run ->
+                "The backup to %s has made no progress for over %s."
+                    .formatted(run.request.location(), Durations.formatDuration(STALL_TIMEOUT)));
   }
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */
   private CompletableFuture<BackupResult> runCopies(
       Run run, JobRecord record, BackupWriter writer, List<TableCopy> copies) {
-BackupRequest request = run.request;
+    BackupRequest request = run.request;
     StoreRequests.Group requests =
         job.leader().storeRequests().createGroup(StoreRequests.Priority.BULK);
     CheckpointManifest manifest = writer.getManifest();
@@ -175,7 +189,12 @@ BackupRequest request = run.request;
                     "Cannot take the backup: "
                         + prepared.failuresBySource().values().iterator().next());
               List<CompletableFuture<TableCopy.Result>> results =
-                  copies.stream().map(copy -> run.countProgress(copyTables(requests, copy)).whenComplete((_, _) -> run.donePartCount++)).toList();
+                  copies.stream()
+                      .map(
+                          copy ->
+                              run.countProgress(copyTables(requests, copy))
+                                  .whenComplete((_, _) -> run.donePartCount++))
+                      .toList();
               run.partCount = copies.size();
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
                   .thenCompose(

@@ -90,7 +90,11 @@ public final class SavepointScheduler {
 
   /** Returns why the latest try of a step that is still due has failed, or that a backup hangs. */
   Optional<String> findFailure() {
-    return creation.findFailure().or(backup::findFailure).or(deletion::findFailure).or(controller.getBackups()::findStall);
+    return creation
+        .findFailure()
+        .or(backup::findFailure)
+        .or(deletion::findFailure)
+        .or(controller.getBackups()::findStall);
   }
 
   /** {@code savepointDeleter} makes the checks of an operator's deletion. */
