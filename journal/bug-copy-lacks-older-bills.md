@@ -8,6 +8,8 @@
 
 **Fix.** The totals' time map never expires. Its stored form is unchanged, so a saved job keeps every total that it still has.
 
+**State of an earlier release.** An independent test of the fix found two gaps. Nothing named the first complete period (`earlier-state-copy-lacks-bills`); the status now has the time up to which entries had expired, and the command prints that period. And a meter that had been silent since an expired period lost that bill at its next reading, because the time map drops a write to an expired time (`returning-meter-loses-saved-bill`); that one bill now has a time of its own. `MeterUpgradeTest` and `MeterFunctionTest` show both.
+
 **Rejected.** A map state would have needed a migration for each key, and a silent meter's totals would have expired before it ran. The first version searched back through all 325 months since 1999, which exceeds what a read may look up without blocking. `TimeMapState.getMinTime` ends the search at the task's earliest entry, without a read.
 
 **Cost.** One entry of about 20 bytes for each meter and month, for ever. A read of a meter, and the scan of saved keys, look up each of the job's months.

@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,10 @@ public record BillingPeriod(int index, String name, long archiveTime) {
 
   private static long computeStart(int index, ZoneId timeZone) {
     return FIRST_MONTH.plusMonths(index).atDay(1).atStartOfDay(timeZone).toInstant().toEpochMilli();
+  }
+
+  static Optional<BillingPeriod> findFirstUnexpired(long expiredTime) {
+    return Stream.of(PERIODS).filter(period -> period.archiveTime() > expiredTime).findFirst();
   }
 
   static BillingPeriod fromMonth(YearMonth month) {

@@ -29,6 +29,12 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   /** A period's totals never expire, so that a copy of the state can publish every bill. */
   static final Duration TOTALS_RETENTION = ChronoUnit.FOREVER.getDuration();
 
+  /**
+   * The time of a bill that was the meter's latest when an earlier release let its period expire. A
+   * meter has at most one, because readings of that period are expired too.
+   */
+  private static final long EXPIRED_PERIOD_TIME = 2 * Intervals.END_TIME;
+
   private final ValueState<MeterState> meterState;
   private final OpenWindows openWindows;
   private final TimeMapState<Window> closedWindows;
@@ -151,6 +157,8 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
       BillingTotals earlier = earlierPeriods.getValue(archiveTime);
       if (earlier != null) rows.add(earlier.createRow(meterId));
     }
+    BillingTotals earliest = earlierPeriods.getValue(EXPIRED_PERIOD_TIME);
+    if (earliest != null) rows.add(earliest.createRow(meterId));
     return rows;
   }
 
@@ -189,23 +197,13 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
     BillingTotals billing = state.billing();
     if (tariff.period().index() > billing.periodIndex()) {
       boolean hasUnreportedChange = !context.requestCheckpointCallback();
-      if (hasUnreportedChange || isLostToScan(billing, context))
+      if (hasUnreportedChange)
         context.emitRecord(BillingRow.TAG, billing.createRow(reading.meterId()));
       if (billing.readingCount() > 0) storeEarlierPeriod(billing);
       state = state.withBilling(BillingTotals.createEmpty(tariff.period().index()));
     }
     meterState.setValue(state);
     return true;
-  }
-
-  /**
-   * Returns whether {@link #processSavedKey} is still to come, and would not find {@code bill},
-   * because an earlier release let its period expire.
-   */
-  private boolean isLostToScan(BillingTotals bill, KeyedContext<Long, ?> context) {
-    return bill.readingCount() > 0
-        && context.isSavedKeyPending()
-        && earlierPeriods.hasExpired(BillingPeriod.fromIndex(bill.periodIndex()).archiveTime());
   }
 
   /**
@@ -328,6 +326,7 @@ final class MeterFunction implements KeyedFunction<Long, Reading, FeederEnergy> 
   }
 
   private void storeEarlierPeriod(BillingTotals totals) {
-    earlierPeriods.putValue(BillingPeriod.fromIndex(totals.periodIndex()).archiveTime(), totals);
+    long time = BillingPeriod.fromIndex(totals.periodIndex()).archiveTime();
+    earlierPeriods.putValue(earlierPeriods.hasExpired(time) ? EXPIRED_PERIOD_TIME : time, totals);
   }
 }

@@ -13,6 +13,9 @@ import dev.weir.api.source.EventTime;
 import dev.weir.api.source.KafkaOptions;
 import dev.weir.api.source.Source;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The job of docs/meter-job.md.
@@ -95,6 +98,24 @@ public final class MeterJob implements Job {
         .unionWith(meters.getSideOutput(RejectedRow.TAG))
         .writeAppends("rejected", RejectedRow.FORMAT);
     return pipeline;
+  }
+
+  /**
+   * Names the first period whose bills are all in a state.
+   *
+   * @param expiredStates that field of the job's status
+   */
+  public static Optional<String> describeExpiredBills(Map<String, Long> expiredStates) {
+    return Stream.of("meters/earlier-periods", "meters/periods")
+        .flatMap(name -> Stream.ofNullable(expiredStates.get(name)))
+        .max(Long::compare)
+        .map(
+            time ->
+                "An earlier release let older totals expire, so a new output has %s."
+                    .formatted(
+                        BillingPeriod.findFirstUnexpired(time)
+                            .map(period -> "every bill only from %s on".formatted(period.name()))
+                            .orElse("only each meter's latest bill")));
   }
 
   @Override

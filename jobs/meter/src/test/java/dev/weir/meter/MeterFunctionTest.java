@@ -332,6 +332,20 @@ class MeterFunctionTest {
   }
 
   @Test
+  void keepsLatestBillOfPeriodThatAnEarlierReleaseLetExpire() {
+    long october = Instant.parse("2026-10-10T00:00:00Z").toEpochMilli();
+    task.processReading(october, october);
+    task.runCheckpointCallback();
+    task.expiredTime = START - Duration.ofDays(35).toMillis();
+
+    task.processReading(START, START);
+
+    assertThat(task.function.listBills(1))
+        .extracting(BillingRow::period)
+        .containsExactly("2027-01", "2026-10");
+  }
+
+  @Test
   void readWithoutRangeFindsTheLastImportedWindow() {
     int index = Intervals.computeWindowIndex(START);
     task.declareValueState("latest", MeterState.class)
@@ -399,6 +413,7 @@ class MeterFunctionTest {
     private MeterFunction function;
     private final Map<Object, Object> mapEntries = new HashMap<>();
     private long watermark;
+    private long expiredTime = Long.MIN_VALUE;
     private long jobWatermark = Long.MIN_VALUE;
     private int maxValueLength;
     private boolean isMarked;
@@ -560,6 +575,11 @@ class MeterFunctionTest {
         @Override
         public void removeValue(long time) {
           encodedValues.remove(name + time);
+        }
+
+        @Override
+        public boolean hasExpired(long time) {
+          return time <= expiredTime;
         }
 
         @Override

@@ -136,6 +136,18 @@ final class MeterUpgradeTest {
     }
   }
 
+  @Test
+  void namesFirstCompletePeriodOfEarlierState() throws Exception {
+    StoredFormatTest.extractArchive(
+        StoredJob.FIXTURE_DIRECTORY.resolve("manifest-8").resolve(Kind.SAVEPOINT.getArchiveName()),
+        directory);
+    try (StoredJob job = new StoredJob(Kind.SAVEPOINT, directory);
+        WeirProcess process = job.startJob("--upgrade", "--max-clock-jump=2h")) {
+      process.waitUntil(() -> Files.readString(process.logFile()).contains("running"));
+      assertThat(process.logFile()).content().contains("every bill only from 2026-11 on");
+    }
+  }
+
   private void publishRecords(StoredJob job, List<?> flags, String... lines) throws Exception {
     job.produceRecords(List.of(lines));
     recordCount += lines.length;

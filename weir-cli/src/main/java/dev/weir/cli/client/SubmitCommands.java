@@ -3,6 +3,7 @@ package dev.weir.cli.client;
 import dev.weir.api.ConfigurationException;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.http.ApiClient;
+import dev.weir.cli.job.ExpiredBills;
 import dev.weir.cli.job.JobFlags;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
@@ -70,8 +71,9 @@ public final class SubmitCommands {
       jar.ifPresent(client::uploadJar);
       String verb = sendUntilNoConflict(client, submission, jar);
       String name = submission.name();
+      if (submission.origin() != null || this instanceof ChangeCommand)
+        ExpiredBills.printNotice(() -> client.getJob(name), System.err);
       if (!shouldWait) {
-
         return new Result(client.getJob(name), "%s the job %s.".formatted(verb, name));
       }
       JobStatus status =

@@ -4,6 +4,7 @@ import dev.weir.cli.cluster.ClusterDirectory;
 import dev.weir.cli.console.CommandException;
 import dev.weir.cli.console.ExitCode;
 import dev.weir.cli.console.Ranges;
+import dev.weir.cli.job.ExpiredBills;
 import dev.weir.cli.job.JobJar;
 import dev.weir.cli.job.JobOptions;
 import dev.weir.cli.job.JobWatcher;
@@ -158,6 +159,8 @@ public final class RunCommand implements Callable<Integer> {
     try (TerminationHook hook =
         TerminationHook.installHook(control, jobType, terminationSavepoint)) {
       terminationSavepoint.deleteRecordedSavepoint(control, getJob(control).savepoints());
+      if (submission.origin() != null || submission.isUpgrade())
+        ExpiredBills.printNotice(() -> getJob(control), System.err);
       JobStatus job = JobWatcher.waitUntilEnded(() -> getJob(control), POLL_INTERVAL, System.err);
       if (!hook.waitIfRunning() || job.state() != JobState.STOPPED) {
         System.out.println(JobWatcher.checkFinished(job, "of this run"));

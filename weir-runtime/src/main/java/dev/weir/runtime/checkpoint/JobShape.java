@@ -111,6 +111,25 @@ public record JobShape(
     return withOperators(newOperators);
   }
 
+  /** Returns, by {@code FUNCTION/STATE}, up to when each time map without expiry lacks entries. */
+  public Map<String, Long> listExpiredStates() {
+    Map<String, Long> timesByName = new TreeMap<>();
+    operators.forEach(
+        (functionName, function) ->
+            function
+                .states()
+                .forEach(
+                    (stateName, state) -> {
+                      Expiry expiry = state.expiry();
+                      if (expiry != null
+                          && expiry.retentionMillis() == Long.MAX_VALUE
+                          && expiry.initialExpiredTime() != StateDescriptor.NOT_EXPIRED)
+                        timesByName.put(
+                            functionName + "/" + stateName, expiry.initialExpiredTime());
+                    }));
+    return timesByName;
+  }
+
   public JobShape withOperators(Map<String, OperatorShape> newOperators) {
     return copyShape(newOperators, shardCounts, output, offsetBase);
   }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *     yet
  * @param capacity null until the tasks have run for some seconds
  * @param garbageCollectionFailure why the latest garbage collection failed, or empty
+ * @param expiredStates for each time map that no longer expires, by {@code FUNCTION/STATE}, the
+ *     time up to which an earlier version let its entries expire; null until the leader has read
+ *     the manifest
  */
 public record JobStatus(
     String name,
@@ -51,7 +54,8 @@ public record JobStatus(
     List<HaltStatus> halts,
     List<HaltStatus> stops,
     @Nullable CapacityStatus capacity,
-    String garbageCollectionFailure) {
+    String garbageCollectionFailure,
+    @Nullable Map<String, Long> expiredStates) {
   public JobStatus {
     unconfirmedSavepoints = Objects.requireNonNullElse(unconfirmedSavepoints, List.of());
     sinks = Objects.requireNonNullElse(sinks, List.of());
@@ -87,7 +91,8 @@ public record JobStatus(
         List.of(),
         List.of(),
         null,
-        "");
+        "",
+        Map.of());
   }
 
   /**

@@ -96,7 +96,8 @@ public record JobStatusBuilder(
             .findEstimate(job.getConfiguration().settings().parallelism())
             .filter(_ -> state == JobState.RUNNING)
             .orElse(null),
-        collector.findFailure().orElse(""));
+        collector.findFailure().orElse(""),
+        manifest.map(saved -> saved.shape().listExpiredStates()).orElse(null));
   }
 
   private Optional<String> findImportUse() {
