@@ -11,6 +11,9 @@
 **Rejected.** A check that starts with the trigger misses what a slow worker reads before its barrier. One that starts with the acknowledgements adds a round trip to every checkpoint.
 
 **Cost.** One small message from each worker, and one `discoverPartitions`, for each checkpoint that advances a watermark. What was read in the last interval before an outage of the source is published only after it.
-That would block a stop or savepoint, so after 10 s the job recovers from the saved checkpoint, and the next one needs no check. A custom source whose discovery takes longer than the upload delays each checkpoint.
+If a command or another stream waits behind it, the job recovers from the saved checkpoint after 5 s, and the next one needs no check.
+An independent test of this fix found that the first version recovered only for commands, and that a Kafka table then blocked the restore; its reader now opens in the background (`DeferredReader`).
+A custom source whose `openReader` needs its server still blocks that restore, and a table on the failed server holds all streams back. Saving the checkpoint after a timeout would avoid both, and bring the late records back.
+A custom source whose discovery takes longer than the upload delays each checkpoint.
 
-**Test.** `AddedPartitionTest`, whose bound was 7 s of records and is now none, and `stopsWhileTheLastCheckpointWaitsForAnUnreachableSource`. Two of its tests expected the publication of records that no check had followed; they now let one follow.
+**Test.** `AddedPartitionTest`, whose bound was 7 s of records and is now none, `stopsWhileTheLastCheckpointWaitsForAnUnreachableSource` and `publishesOneSourceWhileAnotherIsUnreachable`. Two of its tests expected the publication of records that no check had followed; they now let one follow.

@@ -6,7 +6,7 @@
 
 **Cause.** `MetadataLookup` assumed that only an in-sync replica can succeed a leader, so the in-sync set `[1]` was its own majority. An eligible leader replica (KIP-966) can too. The look-up also did not wait for brokers that the stale response omitted.
 
-**Fix.** A confirmed look-up also needs a majority of all replicas, or, for added partitions and missing topics, of all known brokers. An unconfirmed one waits for every broker that it has asked.
+**Fix.** A confirmed look-up also needs a majority of all replicas, or, for added partitions and missing topics, of the listed brokers and the topic's replicas. Counting every broker that was ever seen made each checkpoint need the controller once half were retired, as an independent test of this fix found. An unconfirmed one waits for every broker that it has asked.
 Starts, ends, table loads, erasures, idleness and the sink all use that look-up.
 
 **Rejected.** The majority alone stops every job whose topic has two replicas while one is down. So `ControllerCheck` can replace it: a broker forwards `DescribeQuorum` to the active controller, whose answer shows that the broker has its log.

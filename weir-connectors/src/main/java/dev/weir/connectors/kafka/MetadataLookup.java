@@ -348,10 +348,9 @@ public final class MetadataLookup {
         .collect(Collectors.toSet());
   }
 
-  /** Includes the brokers that {@code newest} regards as fenced. */
+  /** Includes the replicas that {@code newest} regards as fenced, and no retired broker. */
   private Set<Integer> listKnownIds(View newest) {
     Set<Integer> ids = new TreeSet<>(newest.metadata().brokersById().keySet());
-    client.getLocation().cluster().listBrokers().forEach(broker -> ids.add(broker.id()));
     for (MetadataResponseTopic topic : newest.metadata().data().topics())
       topic.partitions().forEach(partition -> ids.addAll(partition.replicaNodes()));
     return ids;

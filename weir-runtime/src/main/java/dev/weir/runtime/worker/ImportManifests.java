@@ -176,7 +176,7 @@ public final class ImportManifests {
         /* output= */ null,
         version.jarObject(),
         List.of(),
-        /* offsetBase= */ null);
+        exported == null ? null : exported.shape().offsetBase());
   }
 
   /**

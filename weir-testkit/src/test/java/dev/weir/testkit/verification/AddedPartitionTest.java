@@ -3,6 +3,7 @@ package dev.weir.testkit.verification;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.api.source.EndOffset;
+import dev.weir.api.source.EventTime;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
@@ -166,6 +167,35 @@ final class AddedPartitionTest {
           isReaderCutOff = true;
           run.sendRequest(control -> control.stopJob(CopyingCluster.JOB_NAME));
           run.waitForStatus(job -> job.state() == JobState.STOPPED);
+        });
+  }
+
+  @Test
+  void publishesOneSourceWhileAnotherIsUnreachable() {
+    interceptReader(
+        "readRecords", (_, original) -> isReaderCutOff ? ReadStatus.FETCHING : original.call());
+    interceptDiscovery(false);
+    SimulatedSource<Long> other = run.cluster.addSource(false);
+    EventTime<Long> eventTime = EventTime.fromClock(number -> number, Duration.ZERO);
+    run.graph =
+        pipeline -> {
+          pipeline
+              .readSource("input", run.source, eventTime)
+              .mapRecords(CopyingCluster.Row::new)
+              .writeAppends("rows", CopyingCluster.Row.class);
+          pipeline
+              .readSource("other", other, eventTime)
+              .mapRecords(CopyingCluster.Row::new)
+              .writeAppends("others", CopyingCluster.Row.class);
+        };
+    other.addPartition(CountingCluster.listEntries(0, 500), Duration.ofSeconds(50).toNanos(), 500);
+    runJob(
+        () -> {
+          workersWithoutDiscovery = WORKERS;
+          run.sleepFor(Duration.ofSeconds(1));
+          isReaderCutOff = true;
+          run.sleepFor(Duration.ofSeconds(30));
+          assertThat(CountingCluster.readRows(run.output, "others")).hasSize(500);
         });
   }
 

@@ -190,13 +190,17 @@ final class SavedStateAdmissionTest {
     Pipeline pipeline =
         changes.getPartitionCount() > 0 ? buildChangeJob(arguments) : buildGroupJob(arguments);
     String jarObject = version.definition().jarObject();
+    CheckpointManifest restored = exported.withMirrorSources(exported.sources());
     CheckpointManifest template =
         ImportManifests.continueExport(
             new JobVersion("job", jarObject, new ExecutionPlan(pipeline.buildGraph()), arguments),
-            exported,
+            restored,
             new DroppedNames(version.droppedNames()),
             version.areFunctionsUnchanged());
     assertThat(template.shape().jarObject()).isEqualTo(jarObject);
+    assertThat(template.shape().getOffsetBase())
+        .isPositive()
+        .isEqualTo(restored.shape().getOffsetBase());
   }
 
   private JobSubmission declareVersion(String flag, String value) {

@@ -51,6 +51,10 @@ final class BackgroundCalls implements AutoCloseable {
     return result;
   }
 
+  static String describeOutage(IOException failure) {
+    return "Cannot load a table from Kafka: " + failure.getMessage();
+  }
+
   void runAction(Runnable action) {
     Thread.ofPlatform().daemon().name("weir-kafka-table").start(action);
   }
@@ -71,7 +75,7 @@ final class BackgroundCalls implements AutoCloseable {
       result.complete(value);
       return true;
     } catch (IOException exception) {
-      outage = "Cannot load a table from Kafka: " + exception.getMessage();
+      outage = describeOutage(exception);
       return false;
     }
   }

@@ -67,9 +67,9 @@ final class DivergenceCheck {
       throw InputFailures.createTruncated(topicName, partition, offset);
     Set<Long> expectedIds = expected.abortedProducerIds();
     Set<Long> actualIds = actual.abortedProducerIds();
-    if (expectedIds == null || actualIds == null || actualIds.equals(expectedIds)) return;
-    // Compaction forgets an aborted transaction once it has removed its records.
-    if (!position.mayBeCompacted() || !expectedIds.containsAll(actualIds))
+    // Compaction removes an aborted transaction from each replica's index at its own time.
+    if (position.mayBeCompacted() || expectedIds == null || actualIds == null) return;
+    if (!actualIds.equals(expectedIds))
       throw InputFailures.createChangedOutcome(topicName, partition, offset);
   }
 

@@ -12,8 +12,10 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.MetadataLookup;
 import dev.weir.connectors.kafka.source.TextFormat;
 import dev.weir.servers.KafkaCluster;
+import dev.weir.servers.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -118,6 +121,20 @@ class ManagedServiceTest {
       client.fetchMetadata(List.of(), TIMEOUT);
     }
     assertThat(loginCount).hasValue(2);
+  }
+
+  @Test
+  void needsNoControllerAfterBrokersWereRetired() throws IOException {
+    KafkaLocation location = KafkaLocation.parseLocation("kafka://" + proxy.getAddress() + "/out");
+    try (BrokerClient client = new BrokerClient(location, createConfig(""))) {
+      String clusterId = BrokerClient.getClusterId(client.fetchMetadata(List.of(), TIMEOUT));
+      location
+          .cluster()
+          .recordBrokers(clusterId, List.of(new Node(7, "127.0.0.1", Ports.findFreePort())));
+      var _ = proxy.takeRequestKeys();
+      var _ = new MetadataLookup(client, List.of(), TIMEOUT).fetchFromBrokerMajority();
+    }
+    assertThat(proxy.takeRequestKeys()).containsOnly(ApiKeys.METADATA);
   }
 
   @Test

@@ -208,8 +208,11 @@ final class FencedBrokerInputTest {
     List<PartitionPosition> positions = discoverPartitions(getLocation(topic) + "?start=0:10");
     String location = "kafka://" + cluster.getAddress(1) + "/" + topic.name;
     Source<String> source = TestTopic.createSource(location, "direct");
+    Source<String> table = TestTopic.createTable(getLocation(topic), "direct");
+    List<PartitionPosition> tableStart = table.discoverPartitions(List.of());
     cluster.getCluster().getBroker(0).pause();
     try (ReaderDriver direct = new ReaderDriver(source, positions);
+        ReaderDriver tableDriver = new ReaderDriver(table, tableStart);
         ReaderDriver consumer =
             new ReaderDriver(TestTopic.createSource(location, "consumer"), positions)) {
       assertThatThrownBy(() -> discoverPartitions(location + "?start=latest"))
@@ -225,11 +228,16 @@ final class FencedBrokerInputTest {
       // A bounded table ignores added partitions.
       assertThat(boundedTable.discoverPartitions(tablePositions)).isEqualTo(tablePositions);
       assertThatThrownBy(() -> source.checkReachable(positions)).isInstanceOf(IOException.class);
-      for (ReaderDriver driver : List.of(direct, consumer)) {
+      // A table's reader opens in the outage, and stays at its position.
+      assertThat(tableDriver.pollRecords(0)).isEmpty();
+      assertThat(tableDriver.reader.getPosition(0)).isEqualTo(tableStart.getFirst());
+      for (ReaderDriver driver : List.of(direct, consumer, tableDriver)) {
         ReaderDriver.waitUntil(
             "the outage is reported",
             () -> driver.reader.findOutage().orElse("").contains("Cannot confirm"));
       }
+      cluster.getCluster().getBroker(0).resume();
+      assertThat(tableDriver.readToOffset(0, 20)).isEqualTo(RECORDS);
     } finally {
       cluster.getCluster().getBroker(0).resume();
     }

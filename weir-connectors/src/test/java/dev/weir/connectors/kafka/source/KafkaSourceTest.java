@@ -364,6 +364,15 @@ final class KafkaSourceTest {
         new ReaderDriver(source, List.of(saved.withOffset(1, otherBatch).encodePosition(false)))) {
       assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
     }
+    // In a table, the replicas may differ in that by compaction alone.
+    PartitionPosition tablePosition =
+        TablePosition.createStart(saved.withOffset(1, otherBatch).encodePosition(false), true)
+            .encodePosition(false);
+    try (ReaderDriver driver =
+        new ReaderDriver(
+            TestTopic.createTable(topic.getLocation(), readerName), List.of(tablePosition))) {
+      assertThat(driver.readRecords(0, 1)).containsExactly("1=value");
+    }
   }
 
   @Test

@@ -51,7 +51,11 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptController {
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
 
-  private static final Duration INPUT_CHECK_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration INPUT_CHECK_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A source that can be read but not checked blocks each attempt's first checkpoint again. */
+  private static final Duration FIRST_INPUT_CHECK_TIMEOUT = Duration.ofMinutes(1);
+
   private static final Duration WAKE_UP_TOLERANCE = Duration.ofMillis(10);
 
   private final JobContext job;
@@ -80,6 +84,7 @@ public final class AttemptController {
   private boolean isRetired;
   private boolean isSaveCheckRunning;
   private boolean isManifestDue;
+  private boolean hasSavedCheckpoint;
   private boolean hasEndedTableLoad;
   private boolean isWakeUpScheduled;
   private long wakeUpNanos;
@@ -473,6 +478,7 @@ public final class AttemptController {
             () -> {
               job.leader().observeStep(ProtocolStep.CHECKPOINT_SAVED);
               pending = null;
+              hasSavedCheckpoint = true;
               schedule.recordSave(job.leader().getNanos());
               savedManifest = manifest;
               if (erasureGate != null
@@ -511,10 +517,10 @@ public final class AttemptController {
       return;
     }
     advanceProtocol();
-    if (blocksRequestOnInput()) {
+    if (isBlockedByUnreachableSource()) {
       listener.handleFailure(
           new Failure(
-              "Checkpoint %d cannot be checked for new partitions, and a command waits: %s"
+              "Checkpoint %d cannot be checked for new partitions, and a command or another source waits: %s"
                   .formatted(nextCheckpoint - 1, findOutage().orElseThrow()),
               0));
     } else if (pending != null
@@ -529,16 +535,18 @@ public final class AttemptController {
   }
 
   /**
-   * Returns whether a command waits behind the check of an unreachable source. The next attempt
-   * reads nothing of that source, so its checkpoints need no check.
+   * Returns whether a command or another stream waits behind the check of an unreachable source.
+   * The next attempt reads nothing of that source, so its checkpoints need no check.
    */
-  private boolean blocksRequestOnInput() {
-    return pending != null
-        && requestedCheckpoint >= nextCheckpoint - 1
-        && job.leader().getMillisSince(pending.getAcknowledgedNanos())
-            > INPUT_CHECK_TIMEOUT.toMillis()
-        && findUncheckedSource().isPresent()
-        && findOutage().isPresent();
+  private boolean isBlockedByUnreachableSource() {
+    if (pending == null || findUncheckedSource().isEmpty() || findOutage().isEmpty()) return false;
+    boolean isRequested = requestedCheckpoint >= nextCheckpoint - 1;
+    if (!isRequested
+        && listSavedSources().stream().filter(source -> !source.isTable()).count() == 1)
+      return false;
+    Duration timeout =
+        isRequested || hasSavedCheckpoint ? INPUT_CHECK_TIMEOUT : FIRST_INPUT_CHECK_TIMEOUT;
+    return job.leader().getMillisSince(pending.getAcknowledgedNanos()) > timeout.toMillis();
   }
 
   private boolean awaitsServer() {
