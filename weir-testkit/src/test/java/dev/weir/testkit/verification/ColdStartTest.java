@@ -135,13 +135,21 @@ final class ColdStartTest {
                       new JobDefinition(
                           JOB_NAME,
                           null,
-                          Map.of("output", "second", "second-input", "second"),
+                          Map.of(
+                              "output",
+                              "none",
+                              "counts-output",
+                              "second",
+                              "second-output",
+                              "second",
+                              "second-input",
+                              "second"),
                           "/",
                           Map.of()),
                       new JobSettings(1, 1000, 1, Map.of()),
                       true,
                       null)
-                  .withDroppedNames(List.of("sink:default", "flag:second-output"));
+                  .withDroppedNames(List.of("sink:default"));
           run.sendRequest(control -> control.upgradeJob(upgrade).thenApply(_ -> true));
           long checkpoint = getLastCheckpoint(secondSink);
           run.sleepFor(DELAY);

@@ -44,9 +44,9 @@ import java.util.stream.LongStream;
 
 /**
  * A cluster, by default with one worker, whose jobs count numbers by key. No checker observes its
- * stores, so a test may damage them. The job flags {@code output}, {@code second-output} and {@code
- * second-input} name connectors, and {@code second-function} counts the second input too. {@code
- * second-state} adds an unused state.
+ * stores, so a test may damage them. The job flags {@code output}, {@code counts-output}, {@code
+ * second-output} and {@code second-input} name connectors, and {@code second-function} counts the
+ * second input too. {@code second-state} adds an unused state.
  */
 final class CountingCluster implements AutoCloseable {
   static final String JOB_NAME = "counts";
@@ -141,6 +141,8 @@ final class CountingCluster implements AutoCloseable {
   private Pipeline buildPipeline(JobArguments arguments) {
     boolean hasSecondState = arguments.getSetting("second-state", "false", Boolean::parseBoolean);
     Sinks sinks = new Sinks(sinksByName.get(arguments.getSetting("output", "main", name -> name)));
+    Sink countsSink = sinksByName.get(arguments.getSetting("counts-output", "", name -> name));
+    if (countsSink != null) sinks = sinks.withSink("counts", countsSink);
     Sink secondSink = sinksByName.get(arguments.getSetting("second-output", "", name -> name));
     Pipeline pipeline =
         new Pipeline(secondSink == null ? sinks : sinks.withSink("second-rows", secondSink));
