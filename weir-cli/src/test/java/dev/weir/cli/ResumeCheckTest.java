@@ -76,6 +76,20 @@ class ResumeCheckTest extends ProcessTest {
   }
 
   @Test
+  void refusesTwoSpellingsOfOneSchema() throws Exception {
+    try (PostgresServer server = PostgresServer.start()) {
+      weir.addEnvironment(Map.of("PGPASSWORD", server.getPassword()));
+      String command =
+          RUN
+              + "postgresql://%1$s@127.0.0.1:%2$d/postgres --output billing=postgresql://%1$s@localhost:%2$d/postgres"
+                  .formatted(server.getUser(), server.getPort());
+
+      weir.tryCommand(command).assertFailure(3, "are one output");
+      assertThat(weir.tryCommand(command + "?schema=bills").exitCode()).isEqualTo(6);
+    }
+  }
+
+  @Test
   void refusesMissingPostgresTableUntilItIsCreated() throws Exception {
     try (PostgresServer server = PostgresServer.start();
         Connection connection =

@@ -72,6 +72,14 @@ final class IcebergSink implements Sink {
     }
   }
 
+  /** The tables of a JDBC catalog's namespace have one directory in the warehouse. */
+  @Override
+  public String readOutputIdentity() {
+    return IcebergLocation.isJdbcCatalog(location.catalog())
+        ? String.join(" ", location.catalogName(), location.namespace(), location.warehouse())
+        : describeLocation();
+  }
+
   @Override
   public Optional<CommitRecord> readFinalCommit(String jobId, List<OutputSchema<?>> streams)
       throws IOException {

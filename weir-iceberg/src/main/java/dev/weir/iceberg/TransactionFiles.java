@@ -1,5 +1,7 @@
 package dev.weir.iceberg;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,8 +15,10 @@ import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.LocationUtil;
 
@@ -45,13 +49,24 @@ record TransactionFiles(Table table, String directory) {
     for (int shard : shards) {
       try (InputStream input = table.io().newInputFile(formatListLocation(shard)).newStream();
           DataFileStream<Object> list = new DataFileStream<>(input, new GenericDatumReader<>())) {
-        for (Object json : list)
-          files.add(
-              ContentFileParser.fromJson(
-                  JsonUtil.mapper().readTree(json.toString()), table.specs()));
+        for (Object json : list) files.add(parseFile(json.toString()));
       }
     }
     return files;
+  }
+
+  /** The library writes a partition's NaN or infinity as text, which it cannot read. */
+  private ContentFile<?> parseFile(String text) throws IOException {
+    JsonNode json = JsonUtil.mapper().readTree(text);
+    PartitionSpec spec = table.specs().get(json.path("spec-id").asInt());
+    if (spec != null && json.get("partition") instanceof ArrayNode values) {
+      for (int index = 0; index < values.size(); index++) {
+        if (values.get(index).isTextual()
+            && spec.partitionType().fields().get(index).type().equals(Types.DoubleType.get()))
+          values.set(index, Double.parseDouble(values.get(index).asText()));
+      }
+    }
+    return ContentFileParser.fromJson(json, table.specs());
   }
 
   void deleteFileLists(List<Integer> shards) {

@@ -142,6 +142,27 @@ class TableContentTest {
   }
 
   @Test
+  void publishesPartitionsOfNonFiniteNumbers() throws IOException {
+    OutputSchema<Double> stream =
+        new OutputSchema<>(
+            "ratios",
+            new RowFormat<Double>().withDouble("ratio", ratio -> ratio),
+            List.of(),
+            false);
+    List<Double> ratios = List.of(Double.NaN, Double.NEGATIVE_INFINITY, -0.0, 1.0);
+    try (TestOutput output = database.createOutput("")) {
+      output.prepareStreams(List.of(stream));
+      output.loadTable("ratios").updateSpec().addField("ratio").commit();
+      output.publishRows(1, stream, ratios);
+      try (var tasks = output.loadTable("ratios").newScan().planFiles()) {
+        assertThat(tasks)
+            .map(task -> task.file().partition().get(0, Double.class))
+            .containsExactlyInAnyOrderElementsOf(ratios);
+      }
+    }
+  }
+
+  @Test
   void writesEachTypeToParquetDirectory(@TempDir Path directory) throws IOException {
     Path file =
         publishToDirectory("parquet://", directory, INVOICES, INVOICE_ROWS)

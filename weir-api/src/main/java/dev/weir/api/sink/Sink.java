@@ -103,6 +103,14 @@ public interface Sink {
   Optional<CommitRecord> readLastCommit() throws IOException;
 
   /**
+   * Returns a text that is equal for all locations that reach this output now, whatever their user
+   * or host name. It changes nothing. A job whose new sinks have equal results is refused.
+   */
+  default String readOutputIdentity() throws IOException {
+    return describeLocation();
+  }
+
+  /**
    * Returns the last commit record of a job that has ended, before another job continues from its
    * checkpoint. If a commit of {@code jobId} may still be pending or partly exposed, the sink
    * settles it first, and prevents later ones.

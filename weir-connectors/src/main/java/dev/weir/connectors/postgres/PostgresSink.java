@@ -115,6 +115,20 @@ final class PostgresSink implements Sink {
     }
   }
 
+  /** The start time tells a server from its clones, which have its system identifier. */
+  @Override
+  public String readOutputIdentity() throws IOException {
+    try (Database database = Database.openConnection(location, password)) {
+      return database
+          .queryValues(
+              "SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), quote_ident(current_database()), ?::text)",
+              location.schema())
+          .getFirst();
+    } catch (SQLException exception) {
+      throw Database.convertFailure(location, exception);
+    }
+  }
+
   /** The commit record and the columns are the largest responses that a session needs. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {

@@ -17,6 +17,8 @@ import dev.weir.runtime.restore.SinkUpgrade;
 import dev.weir.runtime.restore.StreamUpgrade;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,15 +114,32 @@ final class SinkPreparer {
   void checkOutputs(ObjectStore objects) throws IOException {
     CheckpointLog log = command.job().checkpoints();
     boolean isTrial = command.trialManifest() != null;
+    List<Sink> emptySinks = new ArrayList<>();
     for (NamedSink sink : upgrade.getSinks()) {
       if (isUnchanged(sink)) continue;
       String ownerId = sink.getOwnerId(command.job().id());
       Optional<CommitRecord> lastCommit = caller.callServer(sink.sink()::readLastCommit);
-      if (lastCommit.isEmpty()) checkNotReplaced(sink);
+      if (lastCommit.isEmpty()) {
+        checkNotReplaced(sink);
+        emptySinks.add(sink.sink());
+      }
       // In a trial, the job's own output advances while it is being checked.
       if (!isTrial || lastCommit.filter(commit -> commit.jobId().equals(ownerId)).isEmpty())
         OutputCheck.checkLastCommit(sink.sink(), lastCommit, ownerId, log.getPosition(sink.name()));
       if (!isTrial) OutputCheck.checkOffsets(sink, lastCommit, objects, log);
+    }
+    if (emptySinks.size() > 1) checkDistinct(emptySinks);
+  }
+
+  /** Until an output has a commit record, nothing else shows that two locations share it. */
+  private void checkDistinct(List<Sink> sinks) throws IOException {
+    Map<String, Sink> sinksByIdentity = new HashMap<>();
+    for (Sink sink : sinks) {
+      Sink other = sinksByIdentity.put(caller.callServer(sink::readOutputIdentity), sink);
+      if (other == null) continue;
+      throw new ConfigurationException(
+          "The locations %s and %s are one output. To share it, give their streams exactly the same location; otherwise choose another schema, prefix or namespace."
+              .formatted(other.describeLocation(), sink.describeLocation()));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.weir.api.sink.ShardWriter;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.connectors.ProbeSize;
+import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.ClusterSearch;
 import dev.weir.connectors.kafka.KafkaClientConfig;
@@ -168,6 +169,15 @@ public final class KafkaSink implements Sink {
       Map<String, Integer> shardCounts = new LinkedHashMap<>();
       topics.forEach((stream, topic) -> shardCounts.put(stream, topic.partitionCount()));
       return shardCounts;
+    }
+  }
+
+  @Override
+  public String readOutputIdentity() throws IOException {
+    try (RetryingClient client = createClient()) {
+      return BrokerClient.getClusterId(client.fetchMetadata(List.of()))
+          + " "
+          + settings.getCommitsTopicName();
     }
   }
 

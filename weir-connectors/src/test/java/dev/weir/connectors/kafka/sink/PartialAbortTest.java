@@ -134,6 +134,20 @@ class PartialAbortTest extends TransactionLogFixture {
   }
 
   @Test
+  void identifiesOutputByClusterAndPrefix() throws IOException {
+    String servers = cluster.getBootstrapServers();
+    assertThat(readIdentity(servers, "a"))
+        .isEqualTo(readIdentity(servers + "," + servers, "a"))
+        .isNotEqualTo(readIdentity(servers, "b"));
+  }
+
+  private static String readIdentity(String servers, String prefix) throws IOException {
+    return new KafkaConnectorFactory()
+        .createSink("kafka://" + servers + "/" + prefix, new JobArguments(Map.of()))
+        .readOutputIdentity();
+  }
+
+  @Test
   void refusesUpsertsIntoTopicOfAnotherPartitioner() throws Exception {
     TestOutput earlier = createOutput("partitioner", "direct");
     String topic = earlier.prefix + ".rows";
