@@ -55,7 +55,7 @@ final class StrictHeartbeatFormat implements InputFormat<InputRecord> {
           && decodeRecord(fields) instanceof Heartbeat)
         throw new AmbiguousRecordException(
             cause
-                + "; upgrade the job with --heartbeat-fields and the further fields of its heartbeats, or with --heartbeat-fields none to reject such records");
+                + ". Run weir stop, and then weir resume --heartbeat-fields with the further fields of the heartbeats, or with none to reject such records; under weir run, add --upgrade and that flag");
       throw new InvalidRecordException(cause);
     }
     List<String> names = getFieldNames();

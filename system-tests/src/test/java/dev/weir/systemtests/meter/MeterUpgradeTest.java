@@ -127,7 +127,7 @@ final class MeterUpgradeTest {
       job.produceRecords(List.of(formatHeartbeat(now).replace("}", ",\"trace_id\":\"a\"}")));
 
       try (WeirProcess process = job.startJob()) {
-        process.waitForExit().assertFailure("upgrade the job with --heartbeat-fields");
+        process.waitForExit().assertFailure("weir resume --heartbeat-fields");
       }
       job.runUntilPublished(recordCount, "--upgrade", "--heartbeat-fields=trace_id");
 

@@ -225,20 +225,19 @@ class FileMisreadTest {
         "(0 rows)value"
       })
   void haltsAtRecordThatEndsWithTheColumnNamesUnlessDeclaredData(String cell) throws IOException {
-    assertHaltUnlessDeclaredData("key,value\n" + cell + ",key\n");
+    assertThat(readAfterHalt("key,value\n" + cell + ",key\n")).hasSize(1);
   }
 
-  private void assertHaltUnlessDeclaredData(String content) throws IOException {
+  /** Expects a halt, and returns the records once the lines are declared data. */
+  private List<Entry> readAfterHalt(String content) throws IOException {
     assertThatThrownBy(() -> readRecords(Entry.class, "a.csv", content))
         .isInstanceOf(JobHaltedException.class)
         .hasMessageContaining("If the line is data, resume with --on-appended-header reject");
-    assertThat(
-            readRecords(
-                new FileSource<>(
-                    directory.resolve("a.csv"),
-                    InputFormat.forRecord(Entry.class),
-                    /* rejectsAppendedHeaders= */ true)))
-        .hasSize(1);
+    return readRecords(
+        new FileSource<>(
+            directory.resolve("a.csv"),
+            InputFormat.forRecord(Entry.class),
+            /* rejectsAppendedHeaders= */ true));
   }
 
   @ParameterizedTest
@@ -303,7 +302,8 @@ class FileMisreadTest {
 
   @Test
   void readsCellThatEndsWithItsColumnName() throws IOException {
-    assertHaltUnlessDeclaredData("key,value\nmonkey,value\n");
+    assertThat(readAfterHalt("key,value\nmonkey,value\n"))
+        .containsExactly(new Entry("monkey", "value"));
     assertThat(readRecords(Entry.class, "c.csv", "key,value\nmonkey,banana\n"))
         .containsExactly(new Entry("monkey", "banana"));
     assertThat(readRecords(Text.class, "b.csv", "text,\ncontext,\n12\" text,\n")).hasSize(2);
