@@ -12,4 +12,4 @@
 
 **Cost.** Three more round trips for each catalog call. A publisher that pauses before its `COMMIT` blocks its successor for up to 5 s.
 
-**Test.** `ForeignChangeTest.commitsSynchronouslyOnAsynchronousServer`, `refusesUnloggedCatalog`.
+**Test.** `ForeignChangeTest.commitsSynchronouslyOnAsynchronousServer`, `refusesUnloggedCatalog`; `PostgresReplicationTest.confirmsNoTransactionOfLibraryWhoseWaitIsCancelled`.

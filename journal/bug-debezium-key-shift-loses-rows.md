@@ -13,6 +13,6 @@ A fingerprint of every row: the rare insert suffices, and saved state stays as i
 
 **Cost.** An insert carries its transaction id, and a delete its old row, to the first function. A repeated insert leaves an entry in a new state until its key's next delete with a whole row.
 
-**Not fixed.** Reference tables lack the check, and so does a row whose read columns are all zeros or null.
+**Not fixed.** Reference tables lack the check (`files/debezium-table-key-shift`), and so does a row whose read columns are all zeros or null.
 
 **Test.** `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsImageOfInsertAndOfDeleteWithWholeRow`.

@@ -12,6 +12,6 @@
 
 **Cost.** A job that consumes no invalid records halts at the delete of a real key 0 with `REPLICA IDENTITY FULL`. The first attempt also halted with the default identity, whose `before` has only zeros.
 
-**Not fixed.** A composite key of which only some columns are outside the replica identity equals a real key with a zero.
+**Not fixed.** A composite key of which only some columns are outside the replica identity equals a real key with a zero (`files/debezium-partial-replica-identity`).
 
 **Test.** `DebeziumFormatsTest`, `ChangeStreamTest.skipsTombstoneWithoutKey`.

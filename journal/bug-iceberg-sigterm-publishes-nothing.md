@@ -8,6 +8,6 @@
 
 **Fix.** Commits and expiries use a pool of the sink's own. `WarehouseFileIo` deletes in bulk, or else the removal of old metadata would use the library's pool after each commit.
 
-**Cost.** Old metadata files are deleted one after another.
+**Cost.** Old metadata files are deleted one after another. By reading, a multipart upload to S3 still uses a pool that SIGTERM ends.
 
 **Test.** `ShutdownTest`.

@@ -3,11 +3,21 @@ import dev.weir.api.DebeziumFormats;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
+import dev.weir.api.sink.RowFormat;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a Debezium change stream with the key "id" to the stream "rows". */
+/**
+ * Copies a Debezium table to the stream "rows". The parameter "form" selects a change stream with
+ * the key "id", one with the key "id" and "line", or a reference table that is looked up for "ids".
+ */
 public final class DebeziumCopyJob implements Job {
   record Item(@Nullable String note) {}
+
+  record LineKey(long id, long line) {}
+
+  record Request(long id) {}
+
+  record Match(long id, @Nullable String note) {}
 
   @Override
   public String getName() {
@@ -17,10 +27,27 @@ public final class DebeziumCopyJob implements Job {
   @Override
   public Pipeline buildPipeline(JobArguments arguments) {
     var pipeline = new Pipeline(Connectors.createSinks(arguments, "output"));
-    var format = DebeziumFormats.createFormat("id", Long.class, Item.class);
+    String form = arguments.getParameter("form", "changes", text -> text);
+    if (form.equals("composite")) {
+      var format = DebeziumFormats.createFormat(LineKey.class, Item.class);
+      pipeline.readChanges("input", Connectors.createTableSource(arguments, "input", format), LineKey.class, Item.class).writeChanges("rows");
+      return pipeline;
+    }
+    var source = Connectors.createTableSource(arguments, "input", DebeziumFormats.createFormat("id", Long.class, Item.class));
+    if (form.equals("changes")) {
+      pipeline.readChanges("input", source, Long.class, Item.class).writeChanges("rows", "id");
+      return pipeline;
+    }
+    var items = pipeline.readKeyedTable("input", source, Long.class, Item.class);
     pipeline
-        .readChanges("input", Connectors.createTableSource(arguments, "input", format), Long.class, Item.class)
-        .writeChanges("rows", "id");
+        .readSource("ids", Connectors.createSource(arguments, "ids", Request.class))
+        .partitionByKey(Request::id, Long.class, Request.class)
+        .connectTable(items)
+        .<Match>applyFunction("match", _ -> (request, context) -> {
+          Item item = items.getRow(context);
+          if (item != null) context.emitRecord(new Match(request.id(), item.note()));
+        })
+        .writeAppends("rows", RowFormat.forRecord(Match.class));
     return pipeline;
   }
 }

@@ -14,7 +14,10 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.servers.Polling;
 import dev.weir.servers.PostgresServer;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -63,6 +66,27 @@ class PostgresReplicationTest {
       try (SinkSession nextSession = sink.openSession(createContext(1))) {
         assertThat(nextSession.getLastCommit()).contains(createCommit(1));
       }
+    }
+  }
+
+  @Test
+  void confirmsNoTransactionOfLibraryWhoseWaitIsCancelled() throws Exception {
+    try (Database database = Database.openConnection(location, server.getPassword());
+        Connection connection =
+            DriverManager.getConnection(
+                server.getJdbcUrl(), server.getUser(), server.getPassword());
+        Statement statement = connection.createStatement()) {
+      database.executeStatement("CREATE TABLE probe (value integer)");
+      statement.execute("SET synchronous_commit = off");
+      requireStandby(database);
+
+      FutureTask<?> result =
+          cancelReplicationWait(
+              database,
+              () ->
+                  DurableTransaction.runTransaction(
+                      connection, () -> statement.execute("INSERT INTO probe VALUES (2)")));
+      assertThatThrownBy(result::get).hasMessageContaining("no synchronous standby has confirmed");
     }
   }
 
