@@ -15,5 +15,6 @@ If a command or another stream waits behind it, the job recovers from the saved 
 An independent test of this fix found that the first version recovered only for commands, and that a Kafka table then blocked the restore; its reader now opens in the background (`DeferredReader`).
 A custom source whose `openReader` needs its server still blocks that restore, and a table on the failed server holds all streams back. Saving the checkpoint after a timeout would avoid both, and bring the late records back.
 A custom source whose discovery takes longer than the upload delays each checkpoint.
+With one worker and one local broker on a busy machine, the median time from the acknowledgement to the save was 13, 13 and 11 ms in three runs of 85 checkpoints, and 10, 13 and 10 ms with 0b59c3e9. It was not measured on many workers.
 
 **Test.** `AddedPartitionTest`, whose bound was 7 s of records and is now none, `stopsWhileTheLastCheckpointWaitsForAnUnreachableSource` and `publishesOneSourceWhileAnotherIsUnreachable`. Two of its tests expected the publication of records that no check had followed; they now let one follow.

@@ -12,7 +12,7 @@
 
 A restore verifies where the mirror continues, by the records before the position. Differences before that sample do not matter, because the state already has those records.
 Differences after the position give wrong rows, and no program can notice them. Let the original continue with `a, b`. A mirror that has lost `a` equals, byte for byte, the exact mirror of an original that continues with `b`,
-and the backup precedes both. A repeat is the same with `a, a`. The original is gone, and a mirror's producer ids and offsets say nothing about it. So an exact mirror stays a requirement; MirrorMaker needs its exactly-once mode for it.
+and the backup precedes both. A repeat is the same with `a, a`. The original is gone, and a mirror's producer ids and offsets say nothing about it. So an exact mirror stays a requirement; MirrorMaker needs its exactly-once mode for it. `kafka/mirror-loses-later-record` shows it.
 
 ## MinIO's power loss
 
@@ -22,7 +22,7 @@ It cannot fall back to an earlier checkpoint either, once rows are published. `c
 
 ## Two jobs that name one empty topic
 
-Open. The later writer halts, and needs a sink with another prefix. A refusal at submission needs an owner mark in Kafka, and none of these was implemented:
+Open (`kafka/two-jobs-name-one-topic`). The later writer halts, and needs a sink with another prefix. A refusal at submission needs an owner mark in Kafka, and none of these was implemented:
 
 - An aborted record is visible to consumers with Kafka's default isolation, and is no Avro or Protobuf value.
 - A bare abort marker does not tell a Weir job from another producer.
