@@ -23,14 +23,15 @@ All six ways pass `RestorePlanner`. `SavedStateAdmissionTest` applies each chang
 | A changed function | Emit the stored rows again | Refuse. A join or an aggregate would have to retract results of code that is gone |
 | A changed start selector | Halt at a key without state below the upgrade's watermark | Refuse. The halt would come hours later, and also for an unchanged selector |
 | A stream that cannot be complete | Only an empty `processSavedKey` opts out | Also `--drop-saved stream:NAME`. A window has no callback, and a restore in a disaster cannot wait for a new jar |
-| Scanning an added stream | Always | Only if a saved writer has the callback. Otherwise the scan of another function could halt the job for nothing |
+| Scanning an added stream | Always | Only its saved writers that have the callback. The first attempt scanned all functions, and one before the writer halted the job |
 
 ## What no program can know
 
 Two jars may differ in any function, and equivalence of code is undecidable, so a false `--functions-unchanged` still mixes results.
-Rows of fired windows, of expired groups and of a stream without state are in no checkpoint. The first two are refused; a stream without state continues at its offsets, as an append stream does.
+Rows of fired windows, of expired groups and of a stream without state are in no checkpoint. A new stream that would lack them is refused.
 
 ## Wrong guesses
 
 - The selectors of windows and joins seemed to need the flag too. They do not: a window's identity is its time, so a fired one cannot return, whatever the selector says. Only `groupUntil` derives the end from a key that may return.
+- A stream without state first counted as complete, since no saved row was missing. An independent test showed a table of latest prices with 1 of 10 products.
 - Renaming a shuffled upsert stream, which the refusals advise, was itself refused for its stateless shuffle function. The random test found that.

@@ -6,7 +6,7 @@
 
 **Cause.** The test for an applied command ignored the names, and the planner did not tell sources from functions.
 
-**Fix.** A command counts as applied only if the saved manifest has none of its names. A name is valid if the version lacks a saved source or function with it.
+**Fix.** A command counts as applied only if the saved manifest has none of its names. A name is valid if the version lacks a saved source or function with it. Since omitted flags are kept, `sink:NAME` of a sink that stays and a mistyped `--unset` are refused too (`unset-and-drop-confirmed-without-effect`).
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The fingerprint of an unknown class sorted the words of its `toString`, because that may print a set.
 
-**Fix.** A second fingerprint keeps the text exactly, and replaces only the sets and maps that it finds in the fields. The old one remains for earlier manifests.
+**Fix.** A second fingerprint keeps the text exactly. If the fields have a set or map, it has the sorted words and the field of each shown value instead. The first attempt replaced the set's own `toString` in the text, and halted a class that joins the elements (`set-parameter-halts-job`, from an independent test of the fix). The old one remains for earlier manifests.
 
-**Cost.** A class that prints a set in a format of its own halts the job if the order differs between processes.
+**Cost.** A class that prints a set which is in none of its fields halts the job if the order differs between processes.
 
 **Test.** `ParameterFingerprintTest`.

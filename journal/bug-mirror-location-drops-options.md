@@ -6,7 +6,7 @@
 
 **Cause.** A new location replaces all options, and their saved parameters are named after the topic, which a mirror renames.
 
-**Fix.** A location that lacks an option of the previous one, other than `start`, is refused. `--unset FLAG` accepts it. A savepoint has no definition, so only its formats and message indexes are compared.
+**Fix.** A location that lacks an option of the previous one, other than `start`, is refused. `--unset FLAG` accepts it. The manifest has the names of the options, for savepoints and imports; a savepoint of an earlier release has only its formats and message indexes.
 
 **Cost.** None.
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * such as a pair of a join whose two rows did not exist at the same time.
  *
  * <p>Saved results are not recomputed. An upgrade is therefore refused if it changes a type or adds
- * an operator to an existing change stream, and a changed function applies only to later changes.
+ * an operator to an existing change stream, and a new jar or parameter needs {@code
+ * --functions-unchanged}.
  */
 public sealed class ChangeStream<K, V> permits SourceChangeStream {
   /** Invariant: one task emits all changes of a key, so each consumer gets them in order. */

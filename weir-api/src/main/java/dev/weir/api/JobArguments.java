@@ -20,6 +20,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ public final class JobArguments {
   /** With a flag's name, the key of its input's options in {@link #getParameterTexts}. */
   public static final String INPUT_OPTIONS_PREFIX = "options of --";
 
+  /** Likewise, the key of the names of all options in the input's location, without values. */
+  public static final String INPUT_OPTION_NAMES_PREFIX = "option names of --";
+
+  private static final Pattern OPTION_NAME_PATTERN = Pattern.compile("[?& ]([a-z][a-z-]*)=");
   private static final int MAX_FILE_BYTES = 16 << 20;
 
   /** Returns the content of the file that a flag names. */
@@ -190,6 +196,18 @@ public final class JobArguments {
     Set<String> texts = optionTextsByFlag.computeIfAbsent(flagName, _ -> new TreeSet<>());
     texts.add(optionsText.isEmpty() ? "(none)" : optionsText);
     parameterTexts.put(INPUT_OPTIONS_PREFIX + flagName, String.join(" and ", texts));
+    Set<String> names = listOptionNames(flags.getOrDefault(flagName, ""));
+    if (!names.isEmpty())
+      parameterTexts.put(INPUT_OPTION_NAMES_PREFIX + flagName, String.join(",", names));
+  }
+
+  /** Returns the names of the options that follow the {@code ?} in {@code location}. */
+  public static Set<String> listOptionNames(String location) {
+    return OPTION_NAME_PATTERN
+        .matcher(location)
+        .results()
+        .map(result -> result.group(1))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Returns the messages of {@link #refuseNewValue}, by parameter. */

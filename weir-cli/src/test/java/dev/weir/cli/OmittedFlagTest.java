@@ -33,6 +33,10 @@ class OmittedFlagTest extends ProcessTest {
     weir.tryCommand(run + FLAGS + " --unset time-zone")
         .assertFailure(3, "--time-zone=Europe/London differs");
 
+    weir.tryCommand(run + FLAGS + " --unset billing").assertFailure(2, "Invalid --unset=billing");
+    weir.tryCommand(run + FLAGS + " --drop-saved sink:billing")
+        .assertFailure(3, "still has that sink");
+
     weir.runCommand(run + FLAGS + DECISION);
     assertLastBill();
   }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * must not change.
  */
 public enum ParameterFingerprint {
-  /** Ignores only the order of the sets and maps that an unknown class has in its fields. */
+  /** Ignores the order of the words of an unknown class only if its fields have a set or map. */
   EXACT("exact fingerprint of --"),
 
   /**
@@ -109,33 +109,60 @@ public enum ParameterFingerprint {
   /** The {@code toString} of an unknown class may list the elements of a set. */
   private Stream<String> streamUnknown(Object value) {
     if (this == SORTED_WORDS) return streamSortedWords(value);
-    Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-    return Stream.of(replaceUnordered(formatWithoutIdentity(value), value, 0, visited));
+    String text = formatWithoutIdentity(value);
+    List<String> words = streamSortedWords(text).toList();
+    FieldDescriber describer = new FieldDescriber(new HashSet<>(words));
+    String fields = describer.describeValue(value, 0);
+    return describer.hasUnorderedField
+        ? Stream.concat(words.stream(), Stream.of(fields))
+        : Stream.of(text);
   }
 
-  /** Replaces in {@code text} each set and map that {@code value} has with its fingerprint. */
-  private String replaceUnordered(
-      String text, @Nullable Object value, int depth, Set<Object> visited) {
-    boolean hasBracket = text.contains("[") || text.contains("{");
-    if (value == null || !hasBracket || depth > MAX_FIELD_DEPTH || !visited.add(value)) return text;
-    if (value instanceof Set<?> || value instanceof Map<?, ?>) {
-      String part = formatWithoutIdentity(value);
-      if (text.contains(part)) return text.replace(part, computeFingerprint(value));
+  /** Describes which field has each value whose words are among {@code shownWords}. */
+  private static final class FieldDescriber {
+    private final Set<String> shownWords;
+    private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    boolean hasUnorderedField;
+
+    FieldDescriber(Set<String> shownWords) {
+      this.shownWords = shownWords;
     }
-    String result = text;
-    for (Object child : listChildren(value))
-      result = replaceUnordered(result, child, depth + 1, visited);
-    return result;
-  }
 
-  private static Collection<?> listChildren(Object value) {
-    return switch (value) {
-      case Collection<?> collection -> collection;
-      case Map<?, ?> map -> map.values();
-      case Optional<?> optional -> optional.stream().toList();
-      case Object[] array -> Arrays.asList(array);
-      default -> listFieldValues(value);
-    };
+    String describeValue(@Nullable Object value, int depth) {
+      if (value == null || depth > MAX_FIELD_DEPTH) return "";
+      return switch (value) {
+        case Set<?> set -> {
+          hasUnorderedField |= set.size() > 1;
+          yield describeElements(set, depth).sorted().toList().toString();
+        }
+        case Map<?, ?> map -> describeValue(map.entrySet(), depth);
+        case Map.Entry<?, ?> entry ->
+            describeList(Arrays.asList(entry.getKey(), entry.getValue()), depth);
+        case Collection<?> collection -> describeList(collection, depth);
+        case Optional<?> optional -> describeValue(optional.orElse(null), depth);
+        case Object[] array -> describeList(Arrays.asList(array), depth);
+        default -> describeObject(value, depth);
+      };
+    }
+
+    private String describeObject(Object value, int depth) {
+      if (value instanceof Enum<?> || value.getClass().getModule().isNamed())
+        return streamSortedWords(value).allMatch(shownWords::contains)
+            ? formatWithoutIdentity(value)
+            : "";
+      if (!visited.add(value)) return "";
+      String fields = describeList(listFieldValues(value), depth);
+      visited.remove(value);
+      return fields;
+    }
+
+    private String describeList(Collection<?> elements, int depth) {
+      return describeElements(elements, depth).toList().toString();
+    }
+
+    private Stream<String> describeElements(Collection<?> elements, int depth) {
+      return elements.stream().map(element -> describeValue(element, depth + 1));
+    }
   }
 
   /** The fields of the JDK's classes are inaccessible. */

@@ -32,7 +32,7 @@ final class ParameterFingerprintTest {
     @Override
     public String toString() {
       return "Tariff{peak=%d, offPeak=%d, regions=%s}"
-          .formatted(prices.getFirst(), prices.getLast(), regions);
+          .formatted(prices.getFirst(), prices.getLast(), String.join("+", regions));
     }
   }
 
@@ -41,6 +41,8 @@ final class ParameterFingerprintTest {
     assertThat(EXACT.computeFingerprint(new Tariff(List.of(30, 10), "eu", "us")))
         .isEqualTo(EXACT.computeFingerprint(new Tariff(List.of(30, 10), "us", "eu")))
         .isNotEqualTo(EXACT.computeFingerprint(new Tariff(List.of(10, 30), "eu", "us")));
+    assertThat(EXACT.computeFingerprint(new Tariff(List.of(30, 10), "eu")))
+        .isNotEqualTo(EXACT.computeFingerprint(new Tariff(List.of(10, 30), "eu")));
     assertThat(EXACT.computeFingerprint(Pattern.compile("a+b*")))
         .isNotEqualTo(EXACT.computeFingerprint(Pattern.compile("a*b+")));
   }

@@ -138,11 +138,13 @@ public final class SubmitCommands {
       String jobName = Objects.requireNonNullElse(name, job);
       JobDefinition definition = options.captureDefinition(job, jar, /* previous= */ null);
       ClusterStatus status = client.getStatus();
-      if (JobWatcher.findJob(status, jobName).isPresent()) {
-        JobDefinition previous = client.getSubmission(jobName).definition();
-        if (!options.selectKeptFlags(previous).isEmpty())
-          definition = options.captureDefinition(job, jar, previous);
-      }
+      JobDefinition previous =
+          JobWatcher.findJob(status, jobName).isPresent()
+              ? client.getSubmission(jobName).definition()
+              : null;
+      if (previous != null && !options.selectKeptFlags(previous).isEmpty())
+        definition = options.captureDefinition(job, jar, previous);
+      options.checkUnsetFlags(previous);
       JobSettings settings = options.overrideSettings(getDefaults(status, jobName));
       return options.addDeclarations(
           new JobSubmission(jobName, definition, settings, false, parseOrigin()));
@@ -296,6 +298,7 @@ public final class SubmitCommands {
                     jar.isPresent() ? jar.get().getContent() : client.fetchJar(objectName),
                 flags,
                 Path.of(definition.workingDirectory()));
+        if (conflictCount == 0) options.checkUnsetFlags(previous.definition());
       }
       JobSubmission.Stored stored = previous.stored();
       return options.addDeclarations(

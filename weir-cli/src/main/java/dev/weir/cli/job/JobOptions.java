@@ -101,6 +101,7 @@ public final class JobOptions {
   /** The flags that the job read in {@link #captureDefinition}, without dashes. */
   private Set<String> readNames = Set.of();
 
+  private List<String> unknownUnsetFlags = List.of();
   private @Nullable CommandSpec command;
 
   /** picocli ignores {@code @Unmatched} in a mixin. */
@@ -264,9 +265,22 @@ public final class JobOptions {
       public Pipeline buildPipeline(JobArguments arguments) {
         Pipeline pipeline = job.buildPipeline(arguments);
         readNames = Set.copyOf(arguments.getReadNames());
+        unknownUnsetFlags =
+            getUnsetFlags().stream().filter(flag -> !arguments.acceptsFlag(flag)).toList();
         return pipeline;
       }
     };
+  }
+
+  /** Refuses an {@code --unset} that names no flag of the captured job, nor of {@code previous}. */
+  public void checkUnsetFlags(@Nullable JobDefinition previous) {
+    for (String flag : unknownUnsetFlags) {
+      if (previous == null || !previous.flags().containsKey(flag))
+        throw new ConfigurationException(
+            "Invalid --unset=%s: the job has no such flag; its flags are %s"
+                .formatted(
+                    flag, previous == null ? parseJobFlags().keySet() : previous.flags().keySet()));
+    }
   }
 
   /**

@@ -95,12 +95,14 @@ public final class RunCommand implements Callable<Integer> {
             FaultTrigger.createObserver(faultTrigger),
             terminationSavepoint::retainSavepoint)) {
       List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
-      if (!jobs.isEmpty()) {
-        JobSubmission previous = engine.getControl().getSubmission(jobType).join();
+      JobSubmission previous =
+          jobs.isEmpty() ? null : engine.getControl().getSubmission(jobType).join();
+      if (previous != null) {
         if (!options.selectKeptFlags(previous.definition()).isEmpty())
           definition = options.captureDefinition(jobType, jar, previous.definition());
         if (origin != null && hasStartedFrom(previous, origin)) origin = null;
       }
+      options.checkUnsetFlags(previous == null ? null : previous.definition());
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       // The worker also verifies the savepoint of a halted job.

@@ -1,5 +1,6 @@
 package dev.weir.runtime.restore;
 
+import static dev.weir.api.JobArguments.listOptionNames;
 import static dev.weir.api.internal.ParameterFingerprint.IDENTITY_PATTERN;
 import static java.util.Collections.frequency;
 
@@ -18,16 +19,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the parameters and the graph that this process has built with the saved ones. */
 public final class DefinitionCheck {
   private static final String ABSENT = "(none)";
-
-  private static final Pattern OPTION_NAME_PATTERN = Pattern.compile("[?& ]([a-z][a-z-]*)=");
 
   private DefinitionCheck() {}
 
@@ -84,7 +81,7 @@ public final class DefinitionCheck {
 
   /**
    * Refuses {@code job} if the location of an input lacks an option that it has had, such as its
-   * format. {@code previousFlags} have all options, and {@code current} those that it has saved.
+   * format. {@code previousFlags} are empty for a job that starts from a savepoint or an import.
    */
   public static void checkOmittedInputOptions(
       JobShape current, Map<String, String> previousFlags, JobVersion job, DroppedNames dropped) {
@@ -96,22 +93,19 @@ public final class DefinitionCheck {
               String key = JobArguments.INPUT_OPTIONS_PREFIX + flag;
               String options = job.parameterTexts().get(key);
               if (options == null || !location.contains("://") || dropped.hasFlag(flag)) return;
-              Set<String> names = listOptionNames(previousFlags.get(flag), savedTexts.get(key));
-              names.removeAll(listOptionNames(location, options));
+              Set<String> names = new TreeSet<>(listOptionNames("?" + savedTexts.get(key)));
+              String savedNames = savedTexts.get(JobArguments.INPUT_OPTION_NAMES_PREFIX + flag);
+              if (savedNames != null) names.addAll(List.of(savedNames.split(",", -1)));
+              // A job from a savepoint runs beside the other, so it must not share its group.
+              names.remove("group");
+              names.addAll(listOptionNames(previousFlags.getOrDefault(flag, "")));
+              names.removeAll(listOptionNames(location + "?" + options));
               names.remove("start"); // It applies only to a job without saved positions.
               if (names.isEmpty()) return;
               throw new ConfigurationException(
                   "The job has read --%1$s with the options %2$s, which the new location omits. Repeat them, or add --unset %1$s to read it without them."
                       .formatted(flag, names));
             });
-  }
-
-  private static Set<String> listOptionNames(@Nullable String location, @Nullable String options) {
-    return OPTION_NAME_PATTERN
-        .matcher(location + "?" + options)
-        .results()
-        .map(result -> result.group(1))
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static boolean isOmitted(String name, JobVersion job, DroppedNames dropped) {

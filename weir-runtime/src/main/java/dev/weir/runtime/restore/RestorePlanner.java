@@ -3,6 +3,7 @@ package dev.weir.runtime.restore;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.JobGraph;
 import dev.weir.api.graph.KeyedNode;
+import dev.weir.api.graph.NamedSink;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.UpsertShuffle;
@@ -78,6 +79,7 @@ public final class RestorePlanner {
     sinks =
         new SinkUpgrade(
             saved == null || spec.isOutputNew() ? null : saved.shape(), plan.getGraph());
+    checkDroppedSinks();
     streamKeys = continueStreams();
     if (saved != null) checkCode(saved);
     upserts = new UpsertUpgrade(saved, spec, sinks, functions);
@@ -180,6 +182,15 @@ public final class RestorePlanner {
               .formatted(kind, name, content));
   }
 
+  private void checkDroppedSinks() {
+    for (NamedSink sink : sinks.getSinks()) {
+      if (spec.droppedNames().hasSink(sink.name()))
+        throw new ConfigurationException(
+            "Invalid --drop-saved=%s%s: the new version still has that sink, for the streams %s. Remove each of its flags with --unset, such as --unset output.STREAM."
+                .formatted(DroppedNames.SINK_PREFIX, sink.name(), sink.listStreamNames()));
+    }
+  }
+
   private void checkNewParameters() {
     Map<String, String> savedValues = saved == null ? Map.of() : saved.shape().parameters();
     spec.version()
@@ -213,7 +224,7 @@ public final class RestorePlanner {
           OperatorSnapshot operator =
               upgrade.continueFunction(name, ChangeStreamUpgrade.isChangeFunction(declarations));
           operators.add(
-              upserts.needsScan() && !operator.handles().isEmpty()
+              upserts.needsScan(name)
                   ? operator.withPendingKeys(List.of(HashRange.ALL))
                   : operator);
           JobShape.OperatorShape shape =

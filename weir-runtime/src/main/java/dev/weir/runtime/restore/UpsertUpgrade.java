@@ -31,6 +31,7 @@ final class UpsertUpgrade {
   private final @Nullable JobShape published;
 
   private final List<String> scannedStreams = new ArrayList<>();
+  private final Set<String> scannedFunctions = new TreeSet<>();
 
   /** {@code saved} is null if the job has read nothing. */
   UpsertUpgrade(
@@ -41,7 +42,7 @@ final class UpsertUpgrade {
     hasPendingKeys = saved != null && saved.hasPendingKeys();
     published = saved == null || spec.isOutputNew() ? null : saved.shape();
     if (saved == null) return;
-    UpsertWriters writers = new UpsertWriters(saved, spec.version().plan(), functions);
+    UpsertWriters writers = new UpsertWriters(saved, spec, functions);
     for (NamedSink sink : sinks.getSinks()) {
       for (OutputSchema<?> stream : sink.streams()) {
         if (stream.isUpsert())
@@ -68,7 +69,10 @@ final class UpsertUpgrade {
             "The upsert stream %1$s would lack its earlier rows in %3$s, because %2$s. To accept that, add --drop-saved %4$s%1$s."
                 .formatted(name, incompleteCause.get(), location, DroppedNames.STREAM_PREFIX));
     }
-    if (published != null && writers.emitsSavedKeys(name)) scannedStreams.add(name);
+    List<String> emitters = writers.listScannedFunctions(name);
+    if (published == null || emitters.isEmpty()) return;
+    scannedStreams.add(name);
+    scannedFunctions.addAll(emitters);
   }
 
   /** Describes why the rows that {@code sink} has of {@code stream} would not be replaced. */
@@ -111,15 +115,15 @@ final class UpsertUpgrade {
     return List.copyOf(streams);
   }
 
-  /** Returns whether the version must visit all saved keys. A new output always gets them. */
-  boolean needsScan() {
-    return !scannedStreams.isEmpty();
+  /** Returns whether {@code function} must visit all saved keys. In a new output, each does. */
+  boolean needsScan(String function) {
+    return scannedFunctions.contains(function);
   }
 
   /** Returns {@link OutputShape#scannedStreams}. */
   @Nullable List<String> selectScannedStreams() {
     List<String> previous = published == null ? null : published.getOutput().scannedStreams();
-    if (!needsScan()) return previous;
+    if (scannedStreams.isEmpty()) return previous;
     if (!hasPendingKeys) return List.copyOf(scannedStreams);
     // A second scan would repeat the appended rows of the first.
     if (previous == null)

@@ -5,6 +5,7 @@ import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.graph.Node;
 import dev.weir.api.graph.OutputNode;
 import dev.weir.api.graph.Port;
+import dev.weir.api.graph.SourceNode;
 import dev.weir.api.internal.SavedKeyForwarder;
 import dev.weir.api.internal.UpsertShuffle;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
@@ -14,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -25,13 +24,15 @@ import java.util.stream.Stream;
 final class UpsertWriters {
   private final CheckpointManifest saved;
   private final ExecutionPlan plan;
+  private final boolean isInputReplaced;
   private final List<Node> nodes;
   private final Map<String, StateDeclarations> functions;
 
   UpsertWriters(
-      CheckpointManifest saved, ExecutionPlan plan, Map<String, StateDeclarations> functions) {
+      CheckpointManifest saved, RestoreSpec spec, Map<String, StateDeclarations> functions) {
     this.saved = saved;
-    this.plan = plan;
+    plan = spec.version().plan();
+    isInputReplaced = spec.isInputReplaced();
     this.functions = functions;
     nodes = plan.getGraph().nodes();
   }
@@ -53,31 +54,50 @@ final class UpsertWriters {
         .anyMatch(name -> hasSavedState(name) && !savedWriters.contains(name));
   }
 
-  /** Returns whether a scan of the saved keys can give {@code stream} a row. */
-  boolean emitsSavedKeys(String stream) {
+  /** Returns the functions whose saved keys can give {@code stream} a row. */
+  List<String> listScannedFunctions(String stream) {
     return listOrigins(stream).stream()
-        .anyMatch(name -> hasSavedState(name) && getFunction(name).processesSavedKeys());
+        .filter(KeyedNode.class::isInstance)
+        .map(Node::name)
+        .filter(name -> hasSavedState(name) && getFunction(name).processesSavedKeys())
+        .toList();
   }
 
   /**
    * Describes why a scan cannot give {@code stream} the rows of all records before the checkpoint.
    */
   Optional<String> findIncompleteCause(String stream) {
-    for (String name : listOrigins(stream)) {
-      StateDeclarations function = getFunction(name);
-      boolean dependsOnState =
-          function.listCodecs().isEmpty()
-              ? plan.listUpstreamFunctions(name).stream().anyMatch(this::hasSavedState)
-              : hasSavedState(name);
-      if (!dependsOnState) continue;
-      if (function.expiresGroups())
-        return Optional.of("the function %s has removed the keys that have ended".formatted(name));
-      if (!function.processesSavedKeys())
-        return Optional.of(
+    return listOrigins(stream).stream()
+        .flatMap(origin -> findLostRows(origin).stream())
+        .findFirst();
+  }
+
+  private Optional<String> findLostRows(Node origin) {
+    String name = origin.name();
+    if (origin instanceof SourceNode<?> source)
+      return Optional.of(
+              "no state has the rows of the records that the source %s has read".formatted(name))
+          .filter(_ -> hasReadRecords(source));
+    StateDeclarations function = getFunction(name);
+    boolean hasWrittenRows =
+        function.listCodecs().isEmpty()
+            ? plan.listUpstreamFunctions(name).stream().anyMatch(this::hasSavedState)
+                || plan.listUpstreamSources(name).stream().anyMatch(this::hasReadRecords)
+            : hasSavedState(name);
+    if (!hasWrittenRows) return Optional.empty();
+    if (function.expiresGroups())
+      return Optional.of("the function %s has removed the keys that have ended".formatted(name));
+    return function.processesSavedKeys()
+        ? Optional.empty()
+        : Optional.of(
             "the function %s does not emit the rows of its saved state. A window or join cannot, and your own function must override processSavedKey"
                 .formatted(name));
-    }
-    return Optional.empty();
+  }
+
+  private boolean hasReadRecords(SourceNode<?> node) {
+    return !isInputReplaced
+        && saved.sources().stream()
+            .anyMatch(source -> source.name().equals(node.name()) && !source.hasReadNothing());
   }
 
   private StateDeclarations getFunction(String name) {
@@ -94,26 +114,32 @@ final class UpsertWriters {
             .anyMatch(operator -> operator.name().equals(name) && !operator.handles().isEmpty());
   }
 
-  /** Returns the functions whose {@code processSavedKey} must emit the rows of {@code stream}. */
-  private Set<String> listOrigins(String stream) {
-    Set<String> origins = new TreeSet<>();
-    for (Node node : nodes) {
-      if (node instanceof OutputNode<?> && node.name().equals(stream)) addOrigins(node, origins);
-    }
-    return origins;
+  /** Returns the sources and functions that must repeat the earlier rows of {@code stream}. */
+  private List<Node> listOrigins(String stream) {
+    return nodes.stream()
+        .filter(node -> node instanceof OutputNode<?> && node.name().equals(stream))
+        .flatMap(this::streamOrigins)
+        .toList();
   }
 
-  private void addOrigins(Node node, Set<String> origins) {
-    for (Node input : listInputs(node)) {
-      if (!(input instanceof KeyedNode<?, ?, ?>) || UpsertShuffle.isShuffleName(input.name())) {
-        addOrigins(input, origins);
-        continue;
-      }
-      List<Node> forwarders = streamForwarders(input).toList();
-      if (forwarders.isEmpty() || getFunction(input.name()).processesSavedKeys())
-        origins.add(input.name());
-      else forwarders.forEach(forwarder -> addOrigins(forwarder, origins));
-    }
+  private Stream<Node> streamOrigins(Node node) {
+    return listInputs(node).stream()
+        .flatMap(
+            input ->
+                switch (input) {
+                  case SourceNode<?> _ -> Stream.of(input);
+                  case KeyedNode<?, ?, ?> _ when !UpsertShuffle.isShuffleName(input.name()) ->
+                      streamFunctionOrigins(input);
+                  default -> streamOrigins(input);
+                });
+  }
+
+  /** A function without the callback may get the saved keys of an earlier one instead. */
+  private Stream<Node> streamFunctionOrigins(Node function) {
+    List<Node> forwarded = streamForwarders(function).flatMap(this::streamOrigins).toList();
+    return forwarded.isEmpty() || getFunction(function.name()).processesSavedKeys()
+        ? Stream.concat(Stream.of(function), forwarded.stream())
+        : forwarded.stream();
   }
 
   /** Returns the calls of {@code forwardSavedKeys} between {@code node} and the previous stages. */

@@ -78,6 +78,7 @@ public final class ImportManifests {
                 .formatted(operator.name()));
     }
     DefinitionCheck.checkOmittedParameters(exported.shape(), null, version, dropped);
+    DefinitionCheck.checkOmittedInputOptions(exported.shape(), Map.of(), version, dropped);
     // The template keeps all exported sources, and the submission checks them and the output.
     List<String> deferredNames = new ArrayList<>();
     exported.sources().forEach(source -> deferredNames.add(source.name()));

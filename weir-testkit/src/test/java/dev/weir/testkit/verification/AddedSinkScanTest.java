@@ -59,8 +59,6 @@ final class AddedSinkScanTest {
     CALL,
     /** Through a function that counts its records, and writes only upserts. */
     COUNTER,
-    /** From the scan of the counter alone, which corrects the previous path. */
-    COUNTER_SCAN,
     /** As {@link #COUNTER}, from a checkpoint callback. */
     CALLBACK_TO_COUNTER
   }
@@ -104,7 +102,7 @@ final class AddedSinkScanTest {
     public void processSavedKey(KeyedContext<Long, Row> context) {
       switch (path) {
         case CHECKPOINT_CALLBACK, CALLBACK_TO_COUNTER -> context.requestCheckpointCallback();
-        case SECOND_SCAN, COUNTER_SCAN -> {}
+        case SECOND_SCAN -> {}
         case TIMER -> context.registerTimer(Long.MIN_VALUE);
         case DIRECT, SECOND_FUNCTION, SHUFFLE, CALL, COUNTER -> processCheckpoint(context);
       }
@@ -156,14 +154,10 @@ final class AddedSinkScanTest {
   }
 
   @Test
-  void haltsBeforeCountingSavedKeysTwiceAndResumesWithCorrectedCode() {
+  void scansOnlyTheCounterSoThatItCountsNoSavedKeyTwice() {
     runWithAddedSink(
         ScanPath.COUNTER,
         () -> {
-          waitUntil(() -> client.findJobStatus("job").orElseThrow().state() == JobState.HALTED);
-          assertThat(client.findJobStatus("job").orElseThrow().message())
-              .contains("\"counter\"", "could count it twice", "forwardSavedKeys");
-          submitJob(ScanPath.COUNTER_SCAN, true);
           checkOutput();
           assertThat(CountingCluster.readRows(addedSink, "keys"))
               .allSatisfy(row -> assertThat(row.get(1)).isEqualTo(1L));
@@ -179,7 +173,7 @@ final class AddedSinkScanTest {
           submitJob("fork", path, false, new SavepointOrigin("job", savepoint, false, false));
           waitUntil(() -> client.findJobStatus("fork").orElseThrow().state() == JobState.HALTED);
           assertThat(client.findJobStatus("fork").orElseThrow().message())
-              .contains("could count it twice");
+              .contains("\"counter\"", "could count it twice", "forwardSavedKeys");
         });
   }
 
@@ -288,7 +282,7 @@ final class AddedSinkScanTest {
     second.writeAppends("second-rows", Row.class);
     switch (path) {
       case SECOND_FUNCTION, SECOND_SCAN -> second.writeUpserts("keys", Row.class, "key");
-      case COUNTER, COUNTER_SCAN, CALLBACK_TO_COUNTER ->
+      case COUNTER, CALLBACK_TO_COUNTER ->
           first
               .partitionByKey(Row::key, Long.class, Row.class)
               .applyFunction("counter", CountingFunction::new)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.weir.api.Aggregates;
 import dev.weir.api.DataStream;
 import dev.weir.api.JobArguments;
 import dev.weir.api.KeyedContext;
@@ -162,6 +163,30 @@ final class CompleteUpsertTest {
   }
 
   @Test
+  void refusesNewStreamWhoseRowsNoStateHas() {
+    flags = replaceFlag("extra", "none");
+    runScript(
+        () -> {
+          assertThatThrownBy(() -> upgradeJob("extra", "stateless"))
+              .hasMessageContaining("that the source numbers has read");
+          upgradeJob("extra", "stateless", "stream:latest");
+        });
+  }
+
+  /** The saved keys of the first function would be counted twice, which halts a job. */
+  @Test
+  void scansOnlyTheFunctionOfAddedStream() {
+    flags = replaceFlag("extra", "aggregate");
+    runScript(
+        () -> {
+          upgradeJob("extra", "aggregate-twice");
+
+          assertThat(run.readUpserts("main", "second-counts")).isEqualTo(Map.of(0L, 10L));
+          assertRows("main");
+        });
+  }
+
+  @Test
   void refusesRollbackOfCopyThatHasDroppedFunction() {
     runScript(
         () -> {
@@ -257,6 +282,18 @@ final class CompleteUpsertTest {
             .applyFunction(
                 arguments.getRequiredSetting("function"),
                 scans ? ScannedCountFunction::new : CountFunction::new);
+    String extra = arguments.findSetting("extra").orElse("");
+    if (extra.equals("stateless"))
+      numbers.mapRecords(number -> new Total(number, 1)).writeUpserts("latest", Total.class, "id");
+    if (extra.startsWith("aggregate")) {
+      var counts =
+          totals
+              .partitionByKey(_ -> 0L, Long.class, Total.class)
+              .groupUnbounded()
+              .aggregateRecords("counter", Aggregates.countRecords(), Total::new);
+      counts.writeUpserts("counts", Total.class, "id");
+      if (extra.endsWith("twice")) counts.writeUpserts("second-counts", Total.class, "id");
+    }
     RowFormat<Total> format =
         new RowFormat<Total>()
             .withLong(key, Total::id)

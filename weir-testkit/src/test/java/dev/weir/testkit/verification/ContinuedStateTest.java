@@ -191,13 +191,15 @@ final class ContinuedStateTest {
         },
         () -> {
           run.addPartition(numbers, List.of(7L));
-          run.submitJob(createReader("job", "a://one/t?start=latest&format=json&group=g", null));
+          run.submitJob(
+              createReader("job", "a://one/t?start=latest&format=json&group=g&units=u", null));
           assertThatThrownBy(
-                  () -> run.upgradeJob(createReader("job", "a://two/t?format=json", null)))
+                  () -> run.upgradeJob(createReader("job", "a://two/t?format=json&units=u", null)))
               .hasMessageContaining("--input with the options [group]");
           SavepointOrigin origin = new SavepointOrigin("job", run.stopJob("job"), false, false);
           JobSubmission copy = createReader("copy", "a://two/mirror.t", origin);
-          assertThatThrownBy(() -> run.submitJob(copy)).hasMessageContaining("options [format]");
+          assertThatThrownBy(() -> run.submitJob(copy))
+              .hasMessageContaining("options [format, units]");
 
           run.submitJob(copy.withDroppedNames(List.of("flag:input")));
         });

@@ -59,7 +59,8 @@ final class SavedStateAdmissionTest {
   private final AdmissionCluster run = new AdmissionCluster("old", "new");
   private final SimulatedSource<TableChange<Long, Amount>> changes = run.cluster.addSource(false);
   private final SimulatedSource<Long> times = run.cluster.addSource(false);
-  private final Map<String, String> flags = new HashMap<>(Map.of("output", "old", "limit", "2"));
+  private final Map<String, String> flags =
+      new HashMap<>(Map.of("output", "old", "limit", "2", "input", "a://in?format=json"));
   private String jobName = "first";
   private SavepointOrigin origin;
   private CheckpointManifest exported;
@@ -78,6 +79,8 @@ final class SavedStateAdmissionTest {
               start, createVersion(FIRST_JAR, "limit", "3"), "--functions-unchanged");
           assertParameterRefusal(start, declareVersion("limit", null), "omits");
           assertParameterRefusal(start, declareVersion("default-scale", "10"), "omits --scale");
+          if (start != Start.RESUME_OF_COPY)
+            assertRefusal(start, declareVersion("input", "a://mirror"), "options [format]");
           assertRefusal(start, declareVersion("maximum", "true"), "aggregate amount=minimum");
           assertRefusal(start, declareVersion("second-output", "true"), "would lack the earlier");
 
@@ -226,9 +229,15 @@ final class SavedStateAdmissionTest {
     return name;
   }
 
+  private static void saveInputOptions(JobArguments arguments) {
+    arguments.saveInputOptions(
+        "input", arguments.getRequiredSetting("input").contains("?") ? "format=json" : "");
+  }
+
   /** The settings stand for the code of another jar. */
   private Pipeline buildChangeJob(JobArguments arguments) {
     long limit = arguments.getLong("limit", 0);
+    saveInputOptions(arguments);
     long scale =
         arguments.getLong("scale", arguments.getSetting("default-scale", "1", Long::valueOf));
     Pipeline pipeline = new Pipeline(run.getSink(arguments.getRequiredSetting("output")));
@@ -251,6 +260,7 @@ final class SavedStateAdmissionTest {
 
   private Pipeline buildGroupJob(JobArguments arguments) {
     long startOffset = arguments.getLong("limit", 0);
+    saveInputOptions(arguments);
     Duration retention = Duration.ofMillis(arguments.getSetting("retention", "1", Long::valueOf));
     Pipeline pipeline = new Pipeline(run.getSink(arguments.getRequiredSetting("output")));
     pipeline
