@@ -8,6 +8,8 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +99,33 @@ class TimerPrefetchTest {
 
     assertThat(task.store().selectDueTimer(0)).isTrue();
     assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(1));
+  }
+
+  /** The mean row is small, so the look-ahead covers all of the large ones. */
+  @Test
+  void readsFewLargeRowsAhead() throws IOException {
+    int largeCount = 100;
+    int largeBytes = 100_000;
+    TestTask task = stores.restoreTask();
+    task.writeValues(10 * KEY_COUNT, 0);
+    for (long key = 0; key < largeCount; key++) {
+      task.selectKey(key);
+      byte[] bytes = new byte[largeBytes / 2];
+      new Random(key).nextBytes(bytes);
+      task.values().getFirst().setValue(HexFormat.of().formatHex(bytes));
+      task.store().registerTimer(0);
+    }
+    stores.takeCheckpoint();
+    task = stores.restoreTask();
+    stores.objects.readBytes.set(0);
+
+    while (task.store().prefetchDueTimer(0) != null) stores.runBackgroundJobs();
+
+    assertThat(stores.objects.readBytes.get()).isLessThan(largeCount * largeBytes / 10);
+    stores.objects.readCount.set(0);
+    assertThat(task.store().selectDueTimer(0)).isTrue();
+    assertThat(task.values().getFirst().getValue()).hasSize(largeBytes);
+    assertThat(stores.objects.readCount).hasValue(0);
   }
 
   @Test

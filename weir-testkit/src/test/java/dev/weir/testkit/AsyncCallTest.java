@@ -17,6 +17,7 @@ import dev.weir.api.window.Windows;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,35 @@ final class AsyncCallTest {
     assertThat(result.getRows("counts"))
         .hasSize(RECORD_COUNT / WINDOW_MILLIS)
         .allSatisfy(row -> assertThat(row.get("count")).isEqualTo((long) WINDOW_MILLIS));
+  }
+
+  @Test
+  void holdsFewRecordsOfACallThatEmitsMany() {
+    int burstCount = 30_000;
+    AtomicLong heldCount = new AtomicLong();
+    AtomicLong maxHeldCount = new AtomicLong();
+    JobResult result =
+        createHarness(
+                events -> {
+                  DataStream<Event> burst =
+                      events
+                          .filterRecords(event -> event.number() == 5)
+                          .flatMapRecords(
+                              _ -> LongStream.range(0, burstCount).mapToObj(Event::new).toList())
+                          .filterRecords(
+                              _ ->
+                                  maxHeldCount.accumulateAndGet(
+                                          heldCount.incrementAndGet(), Math::max)
+                                      > 0);
+                  addCall(addCall(burst, "first", 500), "second", 300)
+                      .filterRecords(_ -> heldCount.decrementAndGet() >= 0)
+                      .writeAppends("events", Event.class);
+                })
+            .runJob();
+
+    assertThat(result.getRows("events").stream().map(row -> (Long) row.get("number")).toList())
+        .isEqualTo(LongStream.range(0, burstCount).boxed().toList());
+    assertThat(maxHeldCount.get()).isLessThan(burstCount / 3);
   }
 
   @Test

@@ -56,6 +56,8 @@ public class NettyReadServer implements AutoCloseable {
   private final Channel serverChannel;
   private final String url;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final UnsentAnswers unsentAnswers =
+      new UnsentAnswers(PlatformDependent.maxDirectMemory() / 8);
   private volatile @Nullable ReadService service;
 
   /**
@@ -132,7 +134,7 @@ public class NettyReadServer implements AutoCloseable {
                 new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
             // Only a response counts as activity, so a peer without a token cannot stay.
             new IdleStateHandler(0, IDLE_TIMEOUT.toSeconds(), 0, TimeUnit.SECONDS),
-            new ReadConnection(attached, accessCheck));
+            new ReadConnection(attached, accessCheck, unsentAnswers));
   }
 
   @Override

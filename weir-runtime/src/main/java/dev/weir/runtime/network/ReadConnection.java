@@ -7,6 +7,7 @@ import dev.weir.runtime.read.ReadService;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -41,11 +42,16 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_PIPELINED_COUNT = 64;
 
   private final ReadService service;
+  private final UnsentAnswers unsentAnswers;
   private final Function<String, NettyReadServer.Access> accessCheck;
   private final Queue<HttpRequest> requests = new ArrayDeque<>();
   private boolean isResponsePending;
 
-  ReadConnection(ReadService service, Function<String, NettyReadServer.Access> accessCheck) {
+  ReadConnection(
+      ReadService service,
+      Function<String, NettyReadServer.Access> accessCheck,
+      UnsentAnswers unsentAnswers) {
+    this.unsentAnswers = unsentAnswers;
     this.service = service;
     this.accessCheck = accessCheck;
   }
@@ -85,8 +91,34 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void sendResponse(
-      ChannelHandlerContext context, HttpRequest request, FullHttpResponse response) {
+  void sendResponse(ChannelHandlerContext context, HttpRequest request, FullHttpResponse response) {
+    int byteCount = response.content().readableBytes();
+    if (byteCount <= UnsentAnswers.MAX_SMALL_BYTES) {
+      writeResponse(context, request, response, context.voidPromise());
+    } else if (unsentAnswers.tryReserveBytes(byteCount)) {
+      writeResponse(
+          context,
+          request,
+          response,
+          context
+              .newPromise()
+              .addListener(_ -> unsentAnswers.releaseBytes(byteCount))
+              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
+    } else {
+      sendResponse(
+          context,
+          request,
+          createError(
+              HttpResponseStatus.TOO_MANY_REQUESTS,
+              "The worker's clients have yet to receive too many large answers"));
+    }
+  }
+
+  private void writeResponse(
+      ChannelHandlerContext context,
+      HttpRequest request,
+      FullHttpResponse response,
+      ChannelPromise promise) {
     boolean keepsConnection =
         request.decoderResult().isSuccess()
             && HttpUtil.isKeepAlive(request)
@@ -99,10 +131,13 @@ final class ReadConnection extends SimpleChannelInboundHandler<HttpObject> {
               keepsConnection ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     }
     if (keepsConnection) {
-      var _ = context.writeAndFlush(response, context.voidPromise());
+      var _ = context.writeAndFlush(response, promise);
       isResponsePending = false;
     } else {
-      var _ = context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+      var _ =
+          context
+              .writeAndFlush(response, promise.unvoid())
+              .addListener(ChannelFutureListener.CLOSE);
     }
   }
 

@@ -4,8 +4,13 @@ import dev.weir.api.graph.AsyncNode;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.platform.Scheduler;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,14 @@ final class AsyncCalls {
     }
   }
 
+  /** One read of a source stays below this, so only a call that emits many records waits. */
+  private static final int MAX_WAITING_COUNT = 4096;
+
+  private static final Duration POLL_PERIOD = Duration.ofMillis(1);
+
   private final RecordPosition position;
+  private final TaskMeter meter;
+  private final BooleanSupplier isCancelled;
   private final Scheduler scheduler;
   private final Runnable resultListener;
   private final List<AsyncOperator<?, ?>> operators = new ArrayList<>();
@@ -33,7 +45,14 @@ final class AsyncCalls {
   /** What the record holds whose result is being emitted, and passes on to a further call. */
   private @Nullable Progress emitting;
 
-  AsyncCalls(RecordPosition position, Scheduler scheduler, Runnable resultListener) {
+  AsyncCalls(
+      RecordPosition position,
+      Scheduler scheduler,
+      TaskMeter meter,
+      BooleanSupplier isCancelled,
+      Runnable resultListener) {
+    this.meter = meter;
+    this.isCancelled = isCancelled;
     this.position = position;
     this.scheduler = scheduler;
     this.resultListener = resultListener;
@@ -50,7 +69,33 @@ final class AsyncCalls {
             resultListener);
     // Consumers are created first, so this puts each operator before those that it feeds.
     operators.addFirst(operator);
-    return operator;
+    return record -> {
+      operator.processRecord(record);
+      if (operator.getWaitingCount() > MAX_WAITING_COUNT) drainWaitingRecords(operator);
+    };
+  }
+
+  /** Holds the task's thread, because the call that emits the records cannot be suspended. */
+  private void drainWaitingRecords(AsyncOperator<?, ?> operator) {
+    RecordPosition current = position.copyRecordFields();
+    Progress outerProgress = emitting;
+    try {
+      while (operator.getWaitingCount() > MAX_WAITING_COUNT / 2) {
+        if (isCancelled.getAsBoolean()) throw new CancellationException("The task is cancelled");
+        if (!emitResult(operator)) scheduler.sleepFor(POLL_PERIOD);
+      }
+    } catch (InterruptedIOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    emitting = outerProgress;
+    position.restoreRecordFields(current);
+  }
+
+  private boolean emitResult(AsyncOperator<?, ?> operator) {
+    emitting = operator.findHeldProgress();
+    if (!operator.emitResult()) return false;
+    meter.countCall();
+    return true;
   }
 
   boolean hasCalls() {
@@ -79,8 +124,9 @@ final class AsyncCalls {
   boolean emitResults() {
     RecordPosition current = position.copyRecordFields();
     for (AsyncOperator<?, ?> operator : operators) {
-      do emitting = operator.findHeldProgress();
-      while (operator.emitResult());
+      boolean hasEmitted;
+      do hasEmitted = emitResult(operator);
+      while (hasEmitted);
     }
     emitting = null;
     position.restoreRecordFields(current);

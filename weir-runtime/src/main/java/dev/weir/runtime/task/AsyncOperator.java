@@ -58,6 +58,10 @@ final class AsyncOperator<T, R> implements Operator<T> {
     else startCall(input);
   }
 
+  int getWaitingCount() {
+    return waitingInputs.size();
+  }
+
   boolean isFull() {
     return countFreeCalls() == 0;
   }

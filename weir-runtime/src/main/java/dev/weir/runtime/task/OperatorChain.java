@@ -58,6 +58,7 @@ public final class OperatorChain {
   private @Nullable AsyncCalls asyncCalls;
   private Pace sentPace = Pace.NO_BACKLOG;
   private long appliedLimitBytes;
+  private volatile boolean isCancelled;
   private boolean shufflesUpserts;
   private boolean scansSavedKeys;
   private @Nullable KeyedContext<?, ?> keyedContext;
@@ -68,6 +69,11 @@ public final class OperatorChain {
     this.environment = environment;
     this.stage = stage;
     this.task = task;
+  }
+
+  /** Ends a wait for asynchronous calls. Any thread may call this. */
+  void cancelCalls() {
+    isCancelled = true;
   }
 
   /** Names the head of a keyed stage, whose current key the upsert rows must hold. */
@@ -266,7 +272,13 @@ public final class OperatorChain {
   private <T, R> Operator<T> createAsyncOperator(AsyncNode<T, R> node, int nodeIndex) {
     Operator<Object> consumer = connectConsumers(new Port(nodeIndex, null));
     if (asyncCalls == null)
-      asyncCalls = new AsyncCalls(position, environment.platform().scheduler(), resultListener);
+      asyncCalls =
+          new AsyncCalls(
+              position,
+              environment.platform().scheduler(),
+              meter,
+              () -> isCancelled,
+              resultListener);
     return asyncCalls.createOperator(node, consumer);
   }
 

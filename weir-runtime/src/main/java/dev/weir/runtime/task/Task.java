@@ -123,6 +123,7 @@ public abstract class Task {
 
   public final void cancel() {
     isCancelled = true;
+    chain.cancelCalls();
     wakeUp();
   }
 

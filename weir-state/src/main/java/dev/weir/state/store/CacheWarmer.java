@@ -5,6 +5,7 @@ import dev.weir.state.WarmedTables;
 import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.table.DiskCache;
+import dev.weir.state.table.LargeValueLimit;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
 import dev.weir.state.table.TableReader;
@@ -71,14 +72,9 @@ public final class CacheWarmer {
     List<Table> missingTables = tables.stream().filter(reader::canDownloadTable).toList();
     List<ReadAhead.SizedRead<Boolean>> downloads = new ArrayList<>();
     for (Table table : missingTables) {
-      int length = table.getByteCount();
       downloads.add(
           new ReadAhead.SizedRead<>(
-              length,
-              () ->
-                  !reader.canDownloadTable(table)
-                      || files.writeFile(
-                          table.getName(), reader.readRemoteRange(table, 0, length), length)));
+              table.getByteCount(), () -> downloadTable(table, reader, files)));
     }
     var results =
         new ReadAhead<>(
@@ -87,5 +83,20 @@ public final class CacheWarmer {
       boolean isDiskUsable = results.takeResult();
       if (!isDiskUsable) return;
     }
+  }
+
+  /** Returns false if the disk is unusable. Another store may have the table by its turn. */
+  private static boolean downloadTable(Table table, TableReader reader, DiskCache.JobFiles files)
+      throws IOException {
+    int length = table.getByteCount();
+    AtomicBoolean isDiskUsable = new AtomicBoolean(true);
+    LargeValueLimit.DOWNLOADS.runAction(
+        length,
+        () -> {
+          if (reader.canDownloadTable(table))
+            isDiskUsable.set(
+                files.writeFile(table.getName(), reader.readRemoteRange(table, 0, length), length));
+        });
+    return isDiskUsable.get();
   }
 }

@@ -13,11 +13,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -39,6 +41,26 @@ final class ColdReader {
   private record MissingEntry(int treeId, EntryKey key) {
     EntryId createId() {
       return new EntryId(treeId, ByteBuffer.wrap(key.getBytes(), 0, key.getLength()));
+    }
+  }
+
+  /**
+   * The heap for the values of one load. Thread-safe.
+   *
+   * @param requiredEntry needs no reservation. If it is null, the lookups continue beyond the
+   *     limit, for the caches
+   */
+  private record LoadLimit(AtomicLong freeBytes, @Nullable MissingEntry requiredEntry) {
+    LoadLimit(long limitBytes, @Nullable MissingEntry requiredEntry) {
+      this(new AtomicLong(limitBytes), requiredEntry);
+    }
+
+    boolean skipsEntry(MissingEntry entry) {
+      return requiredEntry != null && !entry.equals(requiredEntry) && freeBytes.get() < 0;
+    }
+
+    boolean reserveBytes(MissingEntry entry, int byteCount) {
+      return freeBytes.addAndGet(-byteCount) >= 0 || entry.equals(requiredEntry);
     }
   }
 
@@ -123,7 +145,15 @@ final class ColdReader {
   /** Starts the lookups that returned null, if there are any. They also fill the caches. */
   @Nullable BackgroundRead<List<LoadedEntry>> loadMissingEntries() {
     if (missingEntries.isEmpty()) return null;
-    return new BackgroundRead<>(getDurableSequence(), startLookups());
+    return startLookups(new LoadLimit(MAX_RETAINED_VALUE_BYTES, null));
+  }
+
+  /**
+   * Like {@link #loadMissingEntries}, but the result has the first entry whatever its size, and the
+   * lookups end once the others have {@code limitBytes}. There must be a missing entry.
+   */
+  BackgroundRead<List<LoadedEntry>> loadLeadingEntries(long limitBytes) {
+    return startLookups(new LoadLimit(limitBytes, missingEntries.getFirst()));
   }
 
   /**
@@ -161,12 +191,7 @@ final class ColdReader {
   }
 
   private CompletableFuture<?> retainResult(BackgroundRead<List<LoadedEntry>> load) {
-    return load.future()
-        .thenAccept(
-            entries -> {
-              if (entries.stream().mapToLong(LoadedEntry::valueLength).sum()
-                  <= MAX_RETAINED_VALUE_BYTES) completedLoads.add(load);
-            });
+    return load.future().thenRun(() -> completedLoads.add(load));
   }
 
   /** Returns the current entries of the next retained result, or null if there is none. */
@@ -196,15 +221,18 @@ final class ColdReader {
         && !result.hasEntry();
   }
 
-  private CompletableFuture<List<LoadedEntry>> startLookups() {
+  private BackgroundRead<List<LoadedEntry>> startLookups(LoadLimit limit) {
+    int sequence = getDurableSequence();
     List<CompletableFuture<List<LoadedEntry>>> jobs =
         missingEntries.stream()
             .gather(Gatherers.windowFixed(Math.ceilDiv(missingEntries.size(), MAX_JOBS_PER_LOAD)))
-            .map(entries -> startJob(entries, INDEX_LEVEL_COUNT))
+            .map(entries -> startJob(entries, INDEX_LEVEL_COUNT, limit))
             .toList();
     missingEntries.clear();
-    return CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList());
+    return new BackgroundRead<>(
+        sequence,
+        CompletableFuture.allOf(jobs.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> jobs.stream().flatMap(job -> job.resultNow().stream()).toList()));
   }
 
   /**
@@ -212,7 +240,7 @@ final class ColdReader {
    * the number of reads in sequence does not grow with the number of runs.
    */
   private CompletableFuture<List<LoadedEntry>> startJob(
-      List<MissingEntry> entries, int levelCount) {
+      List<MissingEntry> entries, int levelCount, LoadLimit limit) {
     MissingEntry first = entries.getFirst();
     List<Table> tables =
         levelCount == 0
@@ -220,10 +248,11 @@ final class ColdReader {
             : writer.getReader().listUnindexedTables(getRuns(first.treeId()), first.key());
     if (tables.isEmpty())
       return CompletableFuture.supplyAsync(
-          () -> entries.stream().map(this::loadEntry).toList(), executor);
+          () -> entries.stream().flatMap(entry -> prefetchEntry(entry, limit).stream()).toList(),
+          executor);
     return CompletableFuture.allOf(
             tables.stream().map(this::loadIndex).toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> startJob(entries, levelCount - 1));
+        .thenCompose(_ -> startJob(entries, levelCount - 1, limit));
   }
 
   /** Reads an index once for all lookups that need it. The future never fails. */
@@ -258,6 +287,18 @@ final class ColdReader {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Optional<LoadedEntry> prefetchEntry(MissingEntry entry, LoadLimit limit) {
+    if (limit.skipsEntry(entry)) return Optional.empty();
+    RunLookup result =
+        new RunLookup(writer.getReader(), length -> limit.reserveBytes(entry, length));
+    lookUpEntry(result, entry.treeId(), entry.key(), true);
+    return result.isValueOmitted()
+        ? Optional.empty()
+        : Optional.of(
+            new LoadedEntry(
+                entry.treeId(), entry.key(), result.getValue(), result.getValueLength()));
   }
 
   private LoadedEntry loadEntry(MissingEntry entry) {

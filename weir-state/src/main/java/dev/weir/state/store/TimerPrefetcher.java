@@ -6,7 +6,6 @@ import dev.weir.state.KeyedStore;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +51,15 @@ final class TimerPrefetcher {
     // The previous timer may have prefetched entries of other trees, which must not become rows.
     var _ = coldReader.loadMissingEntries();
     if (keyTree.isResident() || keyTree.loadRow(key, false) != NO_ROW) return null;
+    // Rows with a local copy are loaded at once. The mean size of a row says nothing about these.
+    long maxLiveBytes = keyTree.getTable().getLiveBytes() + timerTree.computeLoadBytes();
     timers.forEachDueKey(
-        watermark, 1 + computeLookAheadCount(), dueKey -> keyTree.loadRow(dueKey, false));
-    rowLoad = Objects.requireNonNull(coldReader.loadMissingEntries());
+        watermark,
+        1 + computeLookAheadCount(),
+        dueKey -> {
+          if (keyTree.getTable().getLiveBytes() <= maxLiveBytes) keyTree.loadRow(dueKey, false);
+        });
+    rowLoad = coldReader.loadLeadingEntries(timerTree.computeLoadBytes());
     return rowLoad.future();
   }
 

@@ -12,14 +12,18 @@ import java.util.concurrent.Semaphore;
  * <p>Invariant: a permit is held only during a call that waits for no other permit.
  */
 public final class LargeValueLimit {
-  // All stores of the process share these two.
+  /** A value is on the heap as a block, as its compressed form, and in one further buffer. */
+  private static final int VALUE_COPY_COUNT = 3;
+
+  // All stores of the process share these.
   public static final LargeValueLimit SCANS = new LargeValueLimit();
+  public static final LargeValueLimit PREFETCHES = new LargeValueLimit();
   public static final LargeValueLimit UPLOADS = new LargeValueLimit();
 
-  private static final int MAX_UNLIMITED_BYTES = 64 << 10;
+  /** For the whole tables that a planned switch downloads. */
+  public static final LargeValueLimit DOWNLOADS = new LargeValueLimit(1);
 
-  /** A value is on the heap as a block, as its compressed form, and in one further buffer. */
-  private static final int COPY_COUNT = 3;
+  private static final int MAX_UNLIMITED_BYTES = 64 << 10;
 
   private static final int PERMIT_BYTES = 1 << 10;
 
@@ -34,13 +38,23 @@ public final class LargeValueLimit {
 
   private final Semaphore permits = new Semaphore(permitCount, /* fair= */ true);
 
+  private final int copyCount;
+
+  public LargeValueLimit() {
+    this(VALUE_COPY_COUNT);
+  }
+
+  private LargeValueLimit(int copyCount) {
+    this.copyCount = copyCount;
+  }
+
   /** Runs {@code action} once there is heap for the copies of {@code valueBytes}. */
   public void runAction(long valueBytes, Action action) throws IOException {
     if (valueBytes <= MAX_UNLIMITED_BYTES) {
       action.run();
       return;
     }
-    int count = (int) Math.min(permitCount, COPY_COUNT * valueBytes / PERMIT_BYTES);
+    int count = (int) Math.min(permitCount, copyCount * valueBytes / PERMIT_BYTES);
     try {
       permits.acquire(count);
     } catch (InterruptedException _) {

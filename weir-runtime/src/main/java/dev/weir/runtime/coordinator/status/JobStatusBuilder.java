@@ -232,7 +232,7 @@ public record JobStatusBuilder(
 
   private String describeHealthyJob() {
     if (job.getRecord().spec().erasure() != null)
-      return "An erasure waits until the input that preceded it is processed.";
+      return "An erasure waits until the input that preceded it is processed, and its tables are rewritten.";
     return monitor
         .findLimit()
         .or(monitor.getInput()::findSilence)
