@@ -6,7 +6,7 @@
 
 **Cause.** `run` and `submit` built the definition from the command line alone, and a start from a savepoint compared no parameter.
 
-**Fix.** Both keep the flags of an existing job. The preparation refuses any other omission that changes a value: over HTTP, from a savepoint or an import, or through a new default in a jar. `weir restore` inherits no sink. See [the rules](admission-of-saved-state.md).
+**Fix.** Both keep the flags of an existing job. The preparation refuses any other omission that changes a value: over HTTP, from a savepoint or an import, or through a new default in a jar. `weir restore` inherits no sink. An omitted `--jar` is refused, because a built-in job may have the same name (`omitted-jar-reverts-code`). An option in a location counts as given; the first attempt refused it (`named-format-change-refused`). See [the rules](admission-of-saved-state.md).
 
 **Cost.** A script that removed a flag by omitting it needs `--unset`.
 

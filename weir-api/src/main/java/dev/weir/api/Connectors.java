@@ -87,6 +87,7 @@ public final class Connectors {
   /** Returns the sink at the location in the flag {@code flagName}, usually {@code output}. */
   public static Sink createSink(JobArguments arguments, String flagName) {
     return arguments.createSink(
+        flagName,
         () -> {
           String location = arguments.getRequiredSetting(flagName);
           return findFactory(flagName, location).createSink(location, arguments);

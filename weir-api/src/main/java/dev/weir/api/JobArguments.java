@@ -57,6 +57,7 @@ public final class JobArguments {
   private final SortedMap<String, String> refusalsOfNewValues = new TreeMap<>();
   private final Set<String> readPrefixes = new TreeSet<>();
   private final Map<String, Set<String>> flagNamesBySinkLocation = new TreeMap<>();
+  private final Set<String> sinkLocationFlags = new TreeSet<>();
   private final List<String> refusals = new ArrayList<>();
   private final Map<String, Long> fileBytesByName = new TreeMap<>();
   private final Map<String, Set<String>> optionTextsByFlag = new TreeMap<>();
@@ -243,7 +244,8 @@ public final class JobArguments {
   }
 
   /** Returns the result of {@code factory}, and records which flags it has read. */
-  Sink createSink(Supplier<Sink> factory) {
+  Sink createSink(String locationFlag, Supplier<Sink> factory) {
+    sinkLocationFlags.add(locationFlag);
     Set<String> earlierNames = Set.copyOf(readNames);
     readNames.clear();
     try {
@@ -255,6 +257,11 @@ public final class JobArguments {
     } finally {
       readNames.addAll(earlierNames);
     }
+  }
+
+  /** Returns the flags from which {@link Connectors} has read the location of a sink. */
+  public Set<String> getSinkLocationFlags() {
+    return Set.copyOf(sinkLocationFlags);
   }
 
   /** Returns whether {@code otherFlags} give {@code sink} the same location text and settings. */

@@ -15,6 +15,7 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.restore.DroppedNames;
 import dev.weir.state.KeyGroups;
 import java.io.File;
 import java.io.IOException;
@@ -229,8 +230,8 @@ public final class SubmitCommands {
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       JobSubmission backup = client.getBackupSubmission(job, checkpoint);
-      checkOutputsNamed(backup.definition());
       JobSubmission changed = changeSubmission(client, jar, backup);
+      checkOutputsNamed(backup.definition(), changed.isUpgrade());
       return options.addDeclarations(
           new JobSubmission(
               Objects.requireNonNullElse(name, job),
@@ -240,10 +241,13 @@ public final class SubmitCommands {
               backup.origin()));
     }
 
-    /** A new job never inherits the location of a sink. */
-    private void checkOutputsNamed(JobDefinition backup) {
+    /** A new job never inherits the location of a sink. An unchanged job was not captured. */
+    private void checkOutputsNamed(JobDefinition backup, boolean isChanged) {
+      if (!isChanged)
+        throw new ConfigurationException(
+            "A restored job needs new outputs. Pass --output, or the job's own flag for them.");
       for (String flag : options.selectKeptFlags(backup).keySet()) {
-        if (JobFlags.isOutputFlag(flag))
+        if (options.getSinkLocationFlags().contains(flag))
           throw new ConfigurationException(
               "The backup has --%1$s, and a restored job needs new outputs. Pass that flag, or add --unset %1$s."
                   .formatted(flag));
@@ -282,8 +286,12 @@ public final class SubmitCommands {
         Map<String, String> flags = new TreeMap<>(definition.flags());
         for (String flag : removedFlags) {
           // The conflicting request may have removed the flag.
-          // A new jar may have another default for a flag that the job has never had.
-          if (flags.remove(flag) == null && conflictCount == 0 && jar.isEmpty()) {
+          // A new jar or flag may change the default of a flag that the job has never had.
+          boolean mayChangeDefault =
+              (jar.isPresent() || !newFlags.isEmpty())
+                  && !JobFlags.isOutputFlag(flag)
+                  && !flag.equals(DroppedNames.JAR_FLAG);
+          if (flags.remove(flag) == null && conflictCount == 0 && !mayChangeDefault) {
             throw new ConfigurationException(
                 "Invalid --unset=%s: the job's flags are %s".formatted(flag, flags.keySet()));
           }

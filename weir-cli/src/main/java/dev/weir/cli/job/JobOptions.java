@@ -11,6 +11,7 @@ import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobDefinition;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.restore.DroppedNames;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,6 +102,7 @@ public final class JobOptions {
   /** The flags that the job read in {@link #captureDefinition}, without dashes. */
   private Set<String> readNames = Set.of();
 
+  private Set<String> sinkLocationFlags = Set.of();
   private List<String> unknownUnsetFlags = List.of();
   private @Nullable CommandSpec command;
 
@@ -138,6 +140,11 @@ public final class JobOptions {
         .withDroppedNames(
             Stream.concat(droppedNames.stream(), changes.listDroppedFlags().stream()).toList())
         .withFunctionsUnchanged(changes.areFunctionsUnchanged());
+  }
+
+  /** Returns the flags that give the captured job its sinks. */
+  public Set<String> getSinkLocationFlags() {
+    return sinkLocationFlags;
   }
 
   /** Returns the flags of {@code previous} that this command neither gives nor unsets. */
@@ -265,8 +272,11 @@ public final class JobOptions {
       public Pipeline buildPipeline(JobArguments arguments) {
         Pipeline pipeline = job.buildPipeline(arguments);
         readNames = Set.copyOf(arguments.getReadNames());
+        sinkLocationFlags = arguments.getSinkLocationFlags();
         unknownUnsetFlags =
-            getUnsetFlags().stream().filter(flag -> !arguments.acceptsFlag(flag)).toList();
+            getUnsetFlags().stream()
+                .filter(flag -> !arguments.acceptsFlag(flag) && !flag.equals(DroppedNames.JAR_FLAG))
+                .toList();
         return pipeline;
       }
     };

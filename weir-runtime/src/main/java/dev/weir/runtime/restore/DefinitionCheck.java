@@ -52,8 +52,14 @@ public final class DefinitionCheck {
    */
   public static void checkOmittedParameters(
       JobShape current, @Nullable JobShape saved, JobVersion job, DroppedNames dropped) {
+    if (hasJar(current)
+        && (saved == null || hasJar(saved))
+        && job.jarObject().isEmpty()
+        && !dropped.hasFlag(DroppedNames.JAR_FLAG))
+      throw new ConfigurationException(
+          "The saved state belongs to a job in a jar, and the command omits --jar. Pass that flag, or add --unset jar to continue with the built-in job.");
     for (String name : current.parameters().keySet()) {
-      if (!isOmitted(name, job, dropped)) continue;
+      if (!isOmitted(name, job, dropped) || isGivenAsOption(name, job)) continue;
       // A flag without a value, such as --bounded, is a parameter only of some inputs.
       if (!job.parameters().containsKey(name) && "false".equals(current.parameters().get(name)))
         continue;
@@ -106,6 +112,18 @@ public final class DefinitionCheck {
                   "The job has read --%1$s with the options %2$s, which the new location omits. Repeat them, or add --unset %1$s to read it without them."
                       .formatted(flag, names));
             });
+  }
+
+  private static boolean hasJar(JobShape shape) {
+    return shape.jarObject() != null && !shape.jarObject().isEmpty();
+  }
+
+  /** An option in the location of an input is saved as the parameter {@code TOPIC.OPTION}. */
+  private static boolean isGivenAsOption(String parameterName, JobVersion job) {
+    return job.parameterTexts().entrySet().stream()
+        .filter(text -> text.getKey().startsWith(JobArguments.INPUT_OPTION_NAMES_PREFIX))
+        .flatMap(text -> Stream.of(text.getValue().split(",", -1)))
+        .anyMatch(option -> parameterName.endsWith("." + option));
   }
 
   private static boolean isOmitted(String name, JobVersion job, DroppedNames dropped) {

@@ -21,6 +21,9 @@ public record DroppedNames(Set<String> names) {
   public static final String STREAM_PREFIX = "stream:";
   public static final String FLAG_PREFIX = "flag:";
 
+  /** The one flag of a command, and not of its job, that can be unset. */
+  public static final String JAR_FLAG = "jar";
+
   /** A source and a function may have one name, so each kind is compared separately. */
   private static final List<Function<CheckpointManifest, Stream<String>>> NAME_KINDS =
       List.of(

@@ -71,10 +71,7 @@ final class SinkPreparer {
 
   /** Returns the sinks that must have published all of their rows before this version starts. */
   List<String> listChangedSinks(DroppedNames dropped) {
-    List<String> keptNames = upgrade.getSinks().stream().map(NamedSink::name).toList();
-    return upgrade.listChangedSinks().stream()
-        .filter(name -> keptNames.contains(name) || !dropped.hasSink(name))
-        .toList();
+    return upgrade.listChangedSinks().stream().filter(name -> !dropped.hasSink(name)).toList();
   }
 
   /** Refuses the version if one of {@code changedSinks} has unpublished rows. */

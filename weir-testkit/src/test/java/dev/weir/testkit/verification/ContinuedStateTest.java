@@ -181,6 +181,8 @@ final class ContinuedStateTest {
         arguments -> {
           String location = arguments.getRequiredSetting("input");
           arguments.saveInputOptions("input", location.contains("format") ? "format=json" : "");
+          if (location.contains("format"))
+            arguments.getString("t.format", location.contains("avro") ? "avro" : "json");
           String output = arguments.getRequiredSetting("output");
           Pipeline pipeline = new Pipeline(run.getSink(output));
           pipeline
@@ -196,6 +198,7 @@ final class ContinuedStateTest {
           assertThatThrownBy(
                   () -> run.upgradeJob(createReader("job", "a://two/t?format=json&units=u", null)))
               .hasMessageContaining("--input with the options [group]");
+          run.upgradeJob(createReader("job", "a://one/t?format=avro&group=g&units=u", null));
           SavepointOrigin origin = new SavepointOrigin("job", run.stopJob("job"), false, false);
           JobSubmission copy = createReader("copy", "a://two/mirror.t", origin);
           assertThatThrownBy(() -> run.submitJob(copy))

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,10 @@ final class SavedStateAdmissionTest {
           assertParameterRefusal(start, declareVersion("default-scale", "10"), "omits --scale");
           if (start != Start.RESUME_OF_COPY)
             assertRefusal(start, declareVersion("input", "a://mirror"), "options [format]");
+          assertRefusal(
+              start,
+              AdmissionCluster.createSubmission(jobName, null, flags, origin, 1),
+              "omits --jar");
           assertRefusal(start, declareVersion("maximum", "true"), "aggregate amount=minimum");
           assertRefusal(start, declareVersion("second-output", "true"), "would lack the earlier");
 
@@ -192,7 +197,7 @@ final class SavedStateAdmissionTest {
     JobArguments arguments = version.definition().createArguments();
     Pipeline pipeline =
         changes.getPartitionCount() > 0 ? buildChangeJob(arguments) : buildGroupJob(arguments);
-    String jarObject = version.definition().jarObject();
+    String jarObject = Objects.requireNonNullElse(version.definition().jarObject(), "");
     CheckpointManifest restored = exported.withMirrorSources(exported.sources());
     CheckpointManifest template =
         ImportManifests.continueExport(
