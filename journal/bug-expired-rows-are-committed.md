@@ -9,6 +9,8 @@
 **Fix.** That check also reads the start offsets, in the same round trip, and fails the transaction if one is past its first row. The next session writes the rows again.
 If the commit ends over 1 s after the check, the session reads them once more, and halts the job if rows are gone: Kafka does not record whether it deleted them before or after the marker.
 
+**Remains.** If the session also fails between that check and a commit that Kafka completes later, the recovery finds a commit marker after deleted rows. That equals the ordinary expiry of published rows during a long stop, so it continues.
+
 **Cost.** One more request to each broker for each commit.
 
 **Test.** `KafkaSinkTest.commitsNoRowsThatKafkaHasDeleted` and `haltsIfKafkaDeletesRowsDuringSlowCommit`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Following a mirror by row counts or `checkpoint` headers would be a feature, and is wrong for a mirror that repeats records.
 
-**Cost.** One read of the last commit record in each process. A mirror that preserves offsets is refused too, because nothing shows that it does.
+**Cost.** One read of the last commit record in each process, and for a removed stream of all records back to the last that lists it. The first version only sampled them, and an independent test showed a false halt after a rollback. A mirror that preserves offsets is refused too, because nothing shows that it does.
 
-**Test.** `FollowerTest.refusesMirrorWithAnotherNameOrTopicId`.
+**Test.** `FollowerTest.refusesMirrorWithAnotherNameOrTopicId` and `acceptsRemovedStreamThatOnlyOneCommitLists`.

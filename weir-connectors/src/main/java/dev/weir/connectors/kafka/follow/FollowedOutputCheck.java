@@ -19,6 +19,8 @@ import org.apache.kafka.common.TopicPartition;
  * saves a watermark from the commit records of other rows.
  */
 final class FollowedOutputCheck {
+  private static final int SCAN_OFFSET_COUNT = 1024;
+
   private final KafkaLocation commits;
   private final KafkaClientConfig config;
   private final TopicPartition firstPartition;
@@ -37,19 +39,29 @@ final class FollowedOutputCheck {
       CommitLog log = new CommitLog(client, commits.name());
       Optional<CommitEntry> last = log.findLastStableCommit();
       if (last.isEmpty()) return;
-      // Only earlier records list a stream that the followed job has removed.
-      Optional<CommitEntry> entry = last;
-      while (entry.isPresent() && entry.get().findPosition(firstPartition).isEmpty())
-        entry = log.findLastCommit(entry.get().offset() / 2);
       RowPosition position =
-          entry
-              .flatMap(listing -> listing.findPosition(firstPartition))
-              .orElseThrow(() -> createFailure("do not list it"));
+          findLatestPosition(log, last.get()).orElseThrow(() -> createFailure("do not list it"));
       if (position.topicId() != null && !position.topicId().equals(topicId))
         throw createFailure(
             "list it with topic_id=%s, but it has %s".formatted(position.topicId(), topicId));
       hasPassed = true;
     }
+  }
+
+  /** Only earlier records list a stream that the followed job has removed, and maybe only one. */
+  private Optional<RowPosition> findLatestPosition(CommitLog log, CommitEntry last)
+      throws IOException {
+    Optional<RowPosition> position = last.findPosition(firstPartition);
+    for (long end = last.offset(); position.isEmpty() && end > 0; end -= SCAN_OFFSET_COUNT) {
+      position =
+          log
+              .listEntries(last.commit().jobId(), Math.max(0, end - SCAN_OFFSET_COUNT), end)
+              .reversed()
+              .stream()
+              .flatMap(entry -> entry.findPosition(firstPartition).stream())
+              .findFirst();
+    }
+    return position;
   }
 
   private JobHaltedException createFailure(String cause) {

@@ -1,5 +1,6 @@
 package dev.weir.connectors.kafka.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
@@ -99,12 +101,27 @@ final class FollowerTest {
         .hasMessageContaining("list it with topic_id=");
   }
 
+  @Test
+  void acceptsRemovedStreamThatOnlyOneCommitLists() throws Exception {
+    TestOutput output = createOutput();
+    for (int checkpoint = 1; checkpoint <= 6; checkpoint++) {
+      if (checkpoint == 5) output.publishInNewSession(checkpoint);
+      else
+        appendCommit(
+            output,
+            new String(CommitRecordJson.encodeCommit(TestOutput.createCommit(checkpoint)), UTF_8));
+    }
+    assertThat(createFollower(output).discoverPartitions(List.of()))
+        .hasSize(TestOutput.SHARD_COUNT);
+  }
+
   private static void appendCommit(TestOutput output, String json) throws Exception {
+    int commitCount = output.readTopic("commits").size();
     try (var producer = output.beginStockTransaction("mirror")) {
       producer.send(new ProducerRecord<>(output.prefix + ".commits", json)).get();
       producer.commitTransaction();
     }
-    TestOutput.waitUntil(() -> !output.readTopic("commits").isEmpty());
+    TestOutput.waitUntil(() -> output.readTopic("commits").size() > commitCount);
   }
 
   private static TestOutput createOutput() throws IOException {
