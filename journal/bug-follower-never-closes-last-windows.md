@@ -8,7 +8,7 @@
 
 **Fix.** A job's last commit record has `"final": true`, and a follower's partition ends after its rows.
 
-**Rejected.** `finished` lists only the first source, and timers can fire over further checkpoints, so inferring the end from it could skip rows. The output of a job that finished with an earlier release therefore still does not end its followers. Nor does a follower end that starts after the final record; it has no row to wait for.
+**Rejected.** `finished` lists only the first source, and timers can fire over further checkpoints, so inferring the end from it could skip rows. The output of a job that finished with an earlier release therefore still does not end its followers (`kafka/old-finished-output-keeps-windows-open`). Nor does a follower end that starts after the final record; it has no row to wait for.
 
 **Cost.** One field in the last commit record.
 

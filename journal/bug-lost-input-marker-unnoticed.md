@@ -11,6 +11,6 @@ The fetch that compares the last batch's CRC on each new connection now compares
 
 **Rejected.** Saving the high watermark of the fetch needs a further fetch for its CRC, and halts on a truncation that changes nothing that was read.
 
-**Cost.** Version 3 of the Kafka position, and no request. An older position is unprotected until the next batch is read. Tables and change streams are not protected: each replica's compaction removes a transaction from that list at its own time, and an independent test of the first version showed a false halt after a change of leader.
+**Cost.** Version 3 of the Kafka position, and no request. An older position is unprotected until the next batch is read. Tables and change streams compare only the transaction of the last batch (`kafka/table-misses-lost-marker` shows the rest): each replica's compaction removes a transaction from that list at its own time, and an independent test of the first version showed a false halt after a change of leader.
 
 **Test.** `KafkaSourceTest.haltsIfTransactionBeforePositionHasAnotherOutcome`.

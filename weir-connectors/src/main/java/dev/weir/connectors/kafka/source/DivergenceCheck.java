@@ -61,16 +61,21 @@ final class DivergenceCheck {
     if (expected.checksum() == BatchId.NO_CHECKSUM) return;
     String topicName = position.getTopicName();
     int partition = position.getPartition();
-    BatchId actual = inspector.identifyPrecedingBatch(metadata, partition, offset);
+    TopicInspector.PrecedingBatch batch =
+        inspector.fetchPrecedingBatch(metadata, partition, offset);
+    BatchId actual = batch.id();
     if (actual.checksum() == BatchId.NO_CHECKSUM) return;
     if (actual.checksum() != expected.checksum())
       throw InputFailures.createTruncated(topicName, partition, offset);
     Set<Long> expectedIds = expected.abortedProducerIds();
     Set<Long> actualIds = actual.abortedProducerIds();
-    // Compaction removes an aborted transaction from each replica's index at its own time.
-    if (position.mayBeCompacted() || expectedIds == null || actualIds == null) return;
-    if (!actualIds.equals(expectedIds))
-      throw InputFailures.createChangedOutcome(topicName, partition, offset);
+    if (expectedIds == null || actualIds == null) return;
+    // Each replica's compaction forgets an aborted transaction once it has none of its batches.
+    boolean hasChanged =
+        position.mayBeCompacted()
+            ? actualIds.contains(batch.producerId()) != expectedIds.contains(batch.producerId())
+            : !actualIds.equals(expectedIds);
+    if (hasChanged) throw InputFailures.createChangedOutcome(topicName, partition, offset);
   }
 
   /** Halts if a new leader lacks a record below the end offset of a bounded position. */

@@ -73,6 +73,11 @@ final class TopicInspector {
   /** The last leader epoch that is not above a requested one, and the offset after it. */
   record EpochEnd(int epoch, long offset) {}
 
+  record PrecedingBatch(BatchId id, long producerId) {
+    static final PrecedingBatch UNKNOWN =
+        new PrecedingBatch(BatchId.UNKNOWN, RecordBatch.NO_PRODUCER_ID);
+  }
+
   private final BrokerClient client;
   private final KafkaLocation location;
   private final String topicName;
@@ -329,7 +334,13 @@ final class TopicInspector {
   /** Returns the batch with the offset before {@code offset}, unless Kafka has cleaned it up. */
   BatchId identifyPrecedingBatch(TopicMetadata metadata, int partition, long offset)
       throws IOException {
-    if (offset == 0) return BatchId.UNKNOWN;
+    return fetchPrecedingBatch(metadata, partition, offset).id();
+  }
+
+  /** Is like {@link #identifyPrecedingBatch}, and also names the batch's producer. */
+  PrecedingBatch fetchPrecedingBatch(TopicMetadata metadata, int partition, long offset)
+      throws IOException {
+    if (offset == 0) return PrecedingBatch.UNKNOWN;
     KafkaPosition position =
         KafkaPosition.createUnbounded(
             metadata.identity(), partition, offset - 1, KafkaPosition.NO_EPOCH);
@@ -339,7 +350,7 @@ final class TopicInspector {
       long firstOffset =
           listOffsets(metadata, List.of(partition), ListOffsetsRequest.EARLIEST_TIMESTAMP)
               .getOrDefault(partition, 0L);
-      if (firstOffset >= offset) return BatchId.UNKNOWN;
+      if (firstOffset >= offset) return PrecedingBatch.UNKNOWN;
       throw diagnoseOutOfRange(position.withOffset(offset, BatchId.UNKNOWN));
     }
     checkErrorCode(result.errorCode());
@@ -353,8 +364,10 @@ final class TopicInspector {
                             + ": "
                             + InputFailures.describeMissingBatch(offset - 1)));
     return batch.baseOffset() < offset
-        ? BatchId.identifyBatch(batch, AbortedTransactions.listTransactions(result))
-        : BatchId.UNKNOWN;
+        ? new PrecedingBatch(
+            BatchId.identifyBatch(batch, AbortedTransactions.listTransactions(result)),
+            batch.producerId())
+        : PrecedingBatch.UNKNOWN;
   }
 
   static Optional<RecordBatch> findFirstBatch(FetchResponseData.PartitionData result) {

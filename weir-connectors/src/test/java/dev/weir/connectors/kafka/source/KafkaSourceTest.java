@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -364,15 +365,25 @@ final class KafkaSourceTest {
         new ReaderDriver(source, List.of(saved.withOffset(1, otherBatch).encodePosition(false)))) {
       assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
     }
-    // In a table, the replicas may differ in that by compaction alone.
-    PartitionPosition tablePosition =
-        TablePosition.createStart(saved.withOffset(1, otherBatch).encodePosition(false), true)
-            .encodePosition(false);
-    try (ReaderDriver driver =
-        new ReaderDriver(
-            TestTopic.createTable(topic.getLocation(), readerName), List.of(tablePosition))) {
+    // In a table, replicas may differ in the transactions of other batches by compaction alone.
+    Set<Long> moreIds = new HashSet<>(batch.abortedProducerIds());
+    moreIds.add(Long.MAX_VALUE);
+    try (ReaderDriver driver = openTable(readerName, saved, moreIds)) {
       assertThat(driver.readRecords(0, 1)).containsExactly("1=value");
     }
+    if (isCommitted) return;
+    try (ReaderDriver driver = openTable(readerName, saved, Set.of())) {
+      assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
+    }
+  }
+
+  private ReaderDriver openTable(String readerName, KafkaPosition saved, Set<Long> abortedIds)
+      throws IOException {
+    BatchId batch = new BatchId(saved.leaderEpoch(), saved.lastBatch().checksum(), abortedIds);
+    PartitionPosition position = saved.withOffset(saved.offset(), batch).encodePosition(false);
+    return new ReaderDriver(
+        TestTopic.createTable(topic.getLocation(), readerName),
+        List.of(TablePosition.createStart(position, true).encodePosition(false)));
   }
 
   @Test
