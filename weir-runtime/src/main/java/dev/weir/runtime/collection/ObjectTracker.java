@@ -17,14 +17,19 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A job's objects as one process uses them. It records the writes and counts the requests. */
 public final class ObjectTracker implements ObjectStore {
+  /** An outage fails tries without end. The leader's next listing finds what further ones left. */
+  static final int MAX_FAILED_NAME_COUNT = 10_000;
+
   private final ObjectStore store;
   private final List<String> writtenNames = new ArrayList<>();
   private final Map<String, Long> requestCounts = new TreeMap<>();
   private final AtomicLong storedObjectCount = new AtomicLong();
   private Set<String> previousReferences = Set.of();
+  private int failedNameCount;
 
   /** The later tries that the store has confirmed since the previous {@link #takeChanges}. */
   private final List<String> newRetryNames = new ArrayList<>();
@@ -45,6 +50,7 @@ public final class ObjectTracker implements ObjectStore {
             subtractNames(referencedNames, previousReferences),
             subtractNames(previousReferences, referencedNames));
     writtenNames.clear();
+    failedNameCount = 0;
     previousReferences = referencedNames;
     return changes;
   }
@@ -94,11 +100,12 @@ public final class ObjectTracker implements ObjectStore {
 
   @Override
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
+    String storedName = null;
     try {
       store.putObject(name, bytes, offset, length);
-      storedObjectCount.incrementAndGet();
+      storedName = name;
     } finally {
-      recordWrites(List.of(name));
+      recordTries(List.of(name), storedName);
     }
   }
 
@@ -106,8 +113,9 @@ public final class ObjectTracker implements ObjectStore {
   @Override
   public String uploadObject(Supplier<String> names, byte[] bytes, int length) throws IOException {
     List<String> triedNames = new ArrayList<>();
+    String name = null;
     try {
-      String name =
+      name =
           store.uploadObject(
               () -> {
                 triedNames.add(names.get());
@@ -115,11 +123,10 @@ public final class ObjectTracker implements ObjectStore {
               },
               bytes,
               length);
-      storedObjectCount.incrementAndGet();
       if (!name.equals(UploadNames.getFirstName(name))) recordConfirmedRetry(name);
       return name;
     } finally {
-      recordWrites(triedNames);
+      recordTries(triedNames, name);
     }
   }
 
@@ -167,6 +174,16 @@ public final class ObjectTracker implements ObjectStore {
 
   private synchronized void recordConfirmedRetry(String name) {
     newRetryNames.add(name);
+  }
+
+  private synchronized void recordTries(List<String> names, @Nullable String storedName) {
+    if (storedName != null) storedObjectCount.incrementAndGet();
+    for (String name : names) {
+      boolean isStored = name.equals(storedName);
+      if (isStored || failedNameCount < MAX_FAILED_NAME_COUNT) recordWrites(List.of(name));
+      else countRequests("put", 1);
+      if (!isStored) failedNameCount = Math.min(failedNameCount + 1, MAX_FAILED_NAME_COUNT);
+    }
   }
 
   private synchronized void recordWrites(List<String> names) {

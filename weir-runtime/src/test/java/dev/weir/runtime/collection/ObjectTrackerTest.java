@@ -1,0 +1,47 @@
+package dev.weir.runtime.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.weir.state.storage.ObjectNames;
+import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+final class ObjectTrackerTest {
+  private boolean isDown = true;
+
+  @Test
+  void keepsBoundedNamesThroughAnOutageAndReportsTheStoredOne() throws IOException {
+    ObjectTracker tracker = new ObjectTracker(createStore());
+    UploadNames names = new UploadNames(ObjectNames.createName(1, 1, "table"));
+    long failureCount = 2L * ObjectTracker.MAX_FAILED_NAME_COUNT;
+    for (long count = 0; count < failureCount; count++)
+      assertThatIOException().isThrownBy(() -> tracker.uploadObject(names, new byte[1], 1));
+    isDown = false;
+
+    String storedName = tracker.uploadObject(names, new byte[1], 1);
+
+    assertThat(tracker.takeChanges(Set.of()).writtenNames())
+        .hasSize(ObjectTracker.MAX_FAILED_NAME_COUNT + 1)
+        .endsWith(storedName);
+    assertThat(tracker.takeRequestCounts()).containsEntry("put", failureCount + 1);
+  }
+
+  /** The store serves only {@code uploadObject}, with one try for each call. */
+  private ObjectStore createStore() {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, _, arguments) -> {
+              Object name = ((Supplier<?>) arguments[0]).get();
+              if (isDown) throw new IOException("Connection refused");
+              return name;
+            });
+  }
+}
