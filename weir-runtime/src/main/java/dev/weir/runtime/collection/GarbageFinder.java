@@ -54,6 +54,7 @@ public final class GarbageFinder {
   private final SavepointReferences savepoints;
   private @Nullable SavedChanges applied;
   private volatile boolean isIndependent;
+  private volatile @Nullable List<String> importIds;
 
   public GarbageFinder(ObjectStore objects, Executor readAheadExecutor) {
     this.objects = objects;
@@ -129,6 +130,13 @@ public final class GarbageFinder {
             : readReferences(objects, published.manifestObject());
     if (!isIndependent) {
       candidates.removeIf(ObjectNames::isSharedName);
+      importIds =
+          Stream.concat(publishedNames.stream(), savepointNames.stream())
+              .filter(ObjectNames::isImportName)
+              .map(ObjectNames::extractImportId)
+              .distinct()
+              .sorted()
+              .toList();
       isIndependent =
           unreadLimit < 0
               && Stream.concat(publishedNames.stream(), savepointNames.stream())
@@ -168,6 +176,11 @@ public final class GarbageFinder {
    */
   public boolean isIndependent() {
     return isIndependent;
+  }
+
+  /** Returns the imports that the job reads, once {@link #takeGarbage} has run. Thread-safe. */
+  public Optional<List<String>> findImportIds() {
+    return Optional.ofNullable(importIds);
   }
 
   /** Describes a savepoint that cannot be restored. Thread-safe. */

@@ -159,6 +159,7 @@ final class JobRegistry {
       JobRecord record = job.getContext().getRecord();
       if (!record.isDeleted() || !record.shares().isEmpty()) ids.add(record.id());
       JobRecord.Origin origin = record.origin();
+      job.getCollector().findImportIds().ifPresent(ids::addAll);
       if (origin != null && !job.getCollector().isIndependent()) ids.add(origin.jobId());
     }
     return Optional.of(ids);

@@ -25,6 +25,8 @@ public final class ObjectNames {
   /** Starts a name that is relative to the store's root and not to the job's prefix. */
   private static final String SHARED_PREFIX = "/";
 
+  private static final String SHARED_JOBS_PREFIX = SHARED_PREFIX + "jobs/";
+
   /**
    * Names the objects of one attempt on one worker.
    *
@@ -48,7 +50,13 @@ public final class ObjectNames {
    * Returns whether {@code name} is a shared object of an import, which no job's record protects.
    */
   public static boolean isImportName(String name) {
-    return name.startsWith(SHARED_PREFIX + "jobs/" + IMPORT_ID_PREFIX);
+    return name.startsWith(SHARED_JOBS_PREFIX + IMPORT_ID_PREFIX);
+  }
+
+  /** Requires {@link #isImportName}. */
+  public static String extractImportId(String name) {
+    return name.substring(
+        SHARED_JOBS_PREFIX.length(), name.indexOf('/', SHARED_JOBS_PREFIX.length()));
   }
 
   public static boolean isSharedName(String name) {

@@ -132,13 +132,40 @@ final class JobDeletionTest {
           SimulatedSink sink = run.addSink("child");
           run.submitJob("child", Map.of("output", "child"), origin);
           assertThat(findStatus("child").orElseThrow().message())
-              .contains("Keep jobs/_import-history/");
+              .containsAnyOf("Keep jobs/_import-history/", "so delete none");
           run.sleepFor(DELAY);
           stopJob("child");
 
           assertThat(findStatus("child").orElseThrow().message()).doesNotContain("_import-");
           run.cluster.getStoredObjects().deleteObjects(listObjects(origin.jobName()));
           checkContinuation("child", sink);
+        });
+  }
+
+  @Test
+  void namesTheImportThatAForkOfADeletedJobReads() {
+    run.runScript(
+        () -> {
+          SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
+          run.shareImport(origin);
+          run.addSink("child");
+          run.submitJob("child", Map.of("output", "child"), origin, 2);
+          run.sendRequest(control -> control.cancelJob("child").thenApply(_ -> true));
+          run.addSink("fork");
+          run.submitJob(
+              "fork",
+              Map.of("output", "fork"),
+              new SavepointOrigin("child", stopJob("child"), false, false),
+              2);
+          assertThat(findStatus("fork").orElseThrow().message()).contains("so delete none");
+          run.sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true));
+          stopJob("fork");
+          run.submitJob("fork", Map.of("output", "fork"), null);
+          deleteJob("child");
+          restartNode("coordinator0");
+
+          assertThat(findStatus("fork").orElseThrow().message())
+              .contains("Keep jobs/_import-history/");
         });
   }
 

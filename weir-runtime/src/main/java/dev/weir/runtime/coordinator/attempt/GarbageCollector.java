@@ -124,6 +124,11 @@ public final class GarbageCollector {
     return finder.isIndependent();
   }
 
+  /** Returns the shared imports that the job or its savepoints read, once that is known. */
+  public Optional<List<String>> findImportIds() {
+    return finder.findImportIds();
+  }
+
   public boolean hasSavepointDamage() {
     return finder.findSavepointDamage().isPresent();
   }

@@ -12,7 +12,6 @@ import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import dev.weir.runtime.control.JobStatus.SinkStatus;
 import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
-import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
 import dev.weir.runtime.coordinator.attempt.Publications;
@@ -59,7 +58,8 @@ public record JobStatusBuilder(
         warning
                 .or(() -> Optional.ofNullable(attempt).map(_ -> describeHealthyJob()))
                 .orElseGet(() -> describeEnd(record.goal()))
-            + savepointProgress.or(this::findImportUse).map(" "::concat).orElse("");
+            + savepointProgress.map(" "::concat).orElse("")
+            + findImportUse().map(" "::concat).orElse("");
     long latestCheckpoint =
         log.unpublished().isEmpty()
             ? log.getPublishedNumber()
@@ -100,14 +100,20 @@ public record JobStatusBuilder(
         manifest.map(saved -> saved.shape().listExpiredStates()).orElse(null));
   }
 
+  /** A job also inherits the imports of the savepoint from which it has started. */
   private Optional<String> findImportUse() {
-    return Optional.ofNullable(job.getRecord().origin())
-        .map(JobRecord.Origin::jobId)
-        .filter(id -> id.startsWith(SavepointOrigin.IMPORT_ID_PREFIX) && !collector.isIndependent())
+    if (job.getRecord().origin() == null) return Optional.empty();
+    Optional<List<String>> importIds = collector.findImportIds();
+    if (importIds.isEmpty())
+      return Optional.of(
+          "It is not known yet whether the job reads a shared import, so delete none.");
+    return importIds
+        .filter(ids -> !ids.isEmpty())
         .map(
-            id ->
-                "Keep %s, which the job or a savepoint may still read."
-                    .formatted(JobRecord.getPrefix(id)));
+            ids ->
+                "Keep %s, which the job or a savepoint still reads."
+                    .formatted(
+                        String.join(" and ", ids.stream().map(JobRecord::getPrefix).toList())));
   }
 
   private List<SinkStatus> listSinks(long lagMillis) {
