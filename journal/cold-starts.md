@@ -35,3 +35,4 @@ A cluster directory that has both stores, and `weir run`, keep nothing.
 `weir restore` exists for a first site that is lost or cut off, and the two share only the backup's store. A lost site and a cut-off one look alike from there.
 A lease in that store would stop production whenever the second site is down, or a restore is rehearsed. The restored job has a new output, so neither writes to the other's.
 The rows that the first site appended after the backup are in no store of the second. They can now be [separated exactly](bug-combined-commit-spans-backup.md), by `weir_checkpoint`.
+Expected failure: `stores/restore-beside-running-first-site`.
