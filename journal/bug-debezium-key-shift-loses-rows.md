@@ -6,13 +6,13 @@
 
 **Cause.** A delete removed whichever row its key had.
 
-**Fix.** `ReplacedKeys` saves an insert over an existing row. The job halts if the key's next change, in the same transaction, deletes a whole row that differs from it.
+**Fix.** Each key's entry has its row's checksum, and `ReplacedKeys` saves an insert over another row. The job halts if the key's next change, in the same transaction, deletes exactly the replaced row.
 
 **Rejected.** Halting at any insert over a row: Debezium repeats events after a restart. Ignoring the delete: its tombstone lets compaction remove the row, so a reread would delete it later.
-A fingerprint of every row: the rare insert suffices, and saved state stays as it is.
+The first fix had no checksums, and halted if the deleted row differed from the inserted one. An independent retest halted it with a repeated insert, because Debezium fills `before` with defaults.
 
-**Cost.** An insert carries its transaction id, and a delete its old row, to the first function. A repeated insert leaves an entry in a new state until its key's next delete with a whole row.
+**Cost.** Each row is encoded once more, and each key's entry has 9 more bytes. An insert carries its transaction id, and a delete its old row, to the first function.
 
-**Not fixed.** Reference tables lack the check (`files/debezium-table-key-shift`), and so does a row whose read columns are all zeros or null.
+**Not fixed.** Reference tables lack the check (`files/debezium-table-key-shift`). So do keys that have not changed since an earlier release, and rows that are equal in all read columns.
 
 **Test.** `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsImageOfInsertAndOfDeleteWithWholeRow`.

@@ -10,7 +10,7 @@ The generated histories also showed that a zero was omitted from an `optional` f
 
 **Fix.** A column matches fields in all versions, by the input's rule for names. It takes the latest one's name, number and presence, and is refused if a version would parse it with another meaning. A new column gets a number that no version has used.
 
-**Decided.** An `int32` is refused until the subject has widened it. A type with which an Avro consumer fails is left to the subject's compatibility level.
+**Decided.** A plain Avro number of an earlier version is accepted if the latest has the column's logical type; an independent retest found that refusal too strict. An `int32` is refused until the subject has widened it. A type with which an Avro consumer fails is left to the subject's compatibility level.
 
 **Cost.** Two requests for each version, when a stream's columns change. Saved bindings stay. A field code in a binding has a new flag, which only manifest 9 can hold.
 

@@ -10,7 +10,7 @@
 **Fix.** `TableConstraints` reads that in one query, at a transaction's start and before its commit. It defers the constraints that relate the job's rows, and refuses those that cannot be deferred or have an action.
 Row-level security must provably show all rows to a stream's deletes. The table behind a view can have no trigger, rule, foreign key or further unique constraint, because it holds unpublished rows.
 
-**Rejected.** `row_security=off`, which also fails if the policies permit everything. `SET CONSTRAINTS ALL`, which would move users' triggers behind the read-back.
+**Rejected.** `row_security=off`, which also fails if the policies permit everything. Deferring by name, which an independent retest halted with another table's constraint of that name. It also halted the first fix with the invalid index of `REINDEX CONCURRENTLY`, which is now ignored.
 Ordering deletes after upserts, which cannot satisfy two keys that exchange a unique value.
 
 **Cost.** Two catalog queries for each transaction. Some tables need one `ALTER TABLE`.

@@ -6,12 +6,14 @@
 
 **Cause.** Without a snapshot of the sink among the ancestors, the property `weir.checkpoint` was trusted. It outlasts all of those changes.
 
-**Fix.** `TableLineage` needs evidence: only compactions and appends since a snapshot of the sink, or a file with rows of the last commit. Otherwise the job halts, and the operator can declare the snapshot complete.
+**Fix.** `TableLineage` needs evidence: no overwrite since a snapshot of the sink, which earlier metadata files show also after an expiry, or a file with rows of the last commit. Otherwise the job halts, and the operator can declare the snapshot complete.
 
 **Rejected.** A missing parent id as the sign of a replacement: it does not cover two compactions and an expiry.
 
 **Cannot be known.** An overwrite that keeps a row of the last commit and drops older ones equals a deliberate `DELETE`, and is accepted as one.
 
-**Cost.** One more table property. The job halts until the declaration if a user deletes every row of the last commit, or if a commit of only deletes is followed by two compactions and their expiry before the next commit.
+**First attempt.** It halted at any delete, and at an expired grandparent. An independent retest did both with ordinary retention and nightly maintenance.
+
+**Cost.** One more table property. The job needs the declaration if no row of the last commit is left and over 20 commits of other engines, with an expiry, precede its next one.
 
 **Test.** `ForeignChangeTest.continuesOnlyIfTableHasLastCommit`.

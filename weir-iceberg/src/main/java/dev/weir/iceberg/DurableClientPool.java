@@ -33,6 +33,12 @@ final class DurableClientPool extends JdbcClientPool {
         retry);
   }
 
+  /** A repeated update would match no row, and the first would then pass as confirmed. */
+  @Override
+  protected boolean isConnectionException(Exception failure) {
+    return !DurableTransaction.hasUnknownOutcome(failure) && super.isConnectionException(failure);
+  }
+
   private static void checkLogged(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows =

@@ -13,18 +13,18 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
-import org.apache.iceberg.util.SnapshotUtil;
 
 /**
  * Establishes which checkpoint a table shows after other engines have changed it.
  *
  * <p>The properties outlast a rollback, a replacement and an overwrite, so they need evidence:
- * either only compactions and appends follow a snapshot of the sink, or the table still has a file
- * with rows of the last commit.
+ * either no overwrite follows a snapshot of the sink, or the table still has a file with rows of
+ * the last commit.
  */
 final class TableLineage {
   /** The checkpoint of a table's latest rows, as a table property and in a snapshot's summary. */
@@ -48,13 +48,20 @@ final class TableLineage {
     long checkpoint = PropertyUtil.propertyAsLong(properties, CHECKPOINT_PROPERTY, 0);
     long sequenceNumber = PropertyUtil.propertyAsLong(properties, SEQUENCE_PROPERTY, 0);
     String knownId = properties.getOrDefault(SNAPSHOT_PROPERTY, "");
-    for (Snapshot snapshot : SnapshotUtil.currentAncestors(table)) {
+    SnapshotHistory history = new SnapshotHistory(table);
+    boolean hasAddedRows = false;
+    for (Snapshot snapshot = table.currentSnapshot();
+        snapshot != null;
+        snapshot = history.findParent(snapshot)) {
       String summary = snapshot.summary().get(CHECKPOINT_PROPERTY);
       if (summary != null) return OptionalLong.of(Long.parseLong(summary));
       if (knownId.equals(Long.toString(snapshot.snapshotId()))) return OptionalLong.of(checkpoint);
       if (snapshot.sequenceNumber() < sequenceNumber) return OptionalLong.empty();
-      if (!DataOperations.APPEND.equals(snapshot.operation())
-          && !DataOperations.REPLACE.equals(snapshot.operation())) break;
+      if (!DataOperations.REPLACE.equals(snapshot.operation())) {
+        hasAddedRows |= snapshot.summary().containsKey(SnapshotSummary.ADDED_FILES_PROP);
+        // An overwrite may also be a delete and then an append.
+        if (hasAddedRows && !DataOperations.APPEND.equals(snapshot.operation())) break;
+      }
       if (knownId.equals(String.valueOf(snapshot.parentId()))) return OptionalLong.of(checkpoint);
     }
     return checkpoint == 0 || hasFileOfCommit(table, checkpoint, sequenceNumber)

@@ -98,6 +98,9 @@ class ForeignChangeTest {
     "events, compact expire, true",
     "events, compact compact expire, true",
     "events, delete_old expire, true",
+    "events, delete_all, true",
+    "events, delete_all compact_manifests expire, true",
+    "events, delete_all append_old, false",
     "weir_commits, compact compact expire, true"
   })
   void continuesOnlyIfTableHasLastCommit(String name, String changes, boolean isIntact)
@@ -222,6 +225,25 @@ class ForeignChangeTest {
     }
   }
 
+  /** The trigger fails one commit after the update, as a cancelled wait for a standby does. */
+  @Test
+  void repeatsNoCatalogUpdateWhoseOutcomeIsUnknown() throws Exception {
+    try (TestOutput output = database.createOutput("")) {
+      output.prepareStreams(STREAMS);
+      database.executeStatement(
+          """
+          CREATE SEQUENCE commit_count;
+          CREATE FUNCTION fail_once() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN IF nextval('commit_count') = 1 THEN RAISE 'unknown outcome'; END IF; RETURN NULL; END$$;
+          CREATE CONSTRAINT TRIGGER failure AFTER UPDATE ON iceberg_tables INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION fail_once()
+          """);
+      assertThatThrownBy(() -> output.openSession(1)).hasMessageContaining("unknown outcome");
+    } finally {
+      database.executeStatement("DROP FUNCTION fail_once CASCADE");
+    }
+  }
+
   @Test
   void refusesUnloggedCatalog() throws Exception {
     try (TestOutput output = database.createOutput("")) {
@@ -247,6 +269,13 @@ class ForeignChangeTest {
       }
       case "delete_old" ->
           table.newDelete().deleteFromRowFilter(Expressions.lessThan("id", 2)).commit();
+      case "delete_all" -> table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+      case "append_old" ->
+          table
+              .newAppend()
+              .appendFile(copyFile(table, listFiles(table, oldId).getFirst()))
+              .commit();
+      case "compact_manifests" -> table.rewriteManifests().clusterBy(_ -> 0).commit();
       case "rollback" -> table.manageSnapshots().rollbackTo(oldId).commit();
       case "compact" -> {
         RewriteFiles rewrite = table.newRewrite().validateFromSnapshot(currentId);

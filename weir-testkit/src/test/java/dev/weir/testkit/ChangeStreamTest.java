@@ -12,6 +12,7 @@ import dev.weir.api.Pipeline;
 import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.RowImage;
 import dev.weir.api.internal.table.TableFormats;
+import dev.weir.api.internal.table.ZeroKeyDeletion;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.source.EventTime;
@@ -362,14 +363,28 @@ class ChangeStreamTest {
     for (List<TableChange<Long, Payment>> changes :
         List.of(
             List.of(insert, insert, createDelete(2, "7")),
-            List.of(insert, insert, createDelete(1, "8")),
-            List.of(insert, insert, old, createDelete(1, "7")),
+            List.of(insert, insert, createDelete(0, "7")),
+            List.of(old, insert, createDelete(0, "7")),
+            List.of(old, insert, createDelete(1, "8")),
+            List.of(old, insert, old, createDelete(1, "7")),
             List.of(old, createDelete(1, "7"), insert, createDelete(1, "7"))))
       assertThat(runQuery(TestInput.fromRecords(changes), query).getRows("rows")).isEmpty();
   }
 
   private static TableChange<Long, Payment> createDelete(long cents, String transaction) {
     return new RowImage<>(new Payment(cents), transaction).attachTo(TableChange.createDeletion(1L));
+  }
+
+  @Test
+  void haltsAtDeleteOfKeyZeroOnlyIfItNeverHadRow() {
+    TableChange<Long, Payment> delete = new ZeroKeyDeletion<>(0L);
+    Consumer<ChangeStream<Long, Payment>> query = rows -> rows.writeChanges("rows", "id");
+
+    assertThatThrownBy(() -> runQuery(TestInput.fromRecords(List.of(delete)), query))
+        .hasMessageContaining("REPLICA IDENTITY lacks the primary key");
+    var input =
+        TestInput.fromRecords(List.of(new TableChange<>(0L, new Payment(1)), delete, delete));
+    assertThat(runQuery(input, query).getRows("rows")).isEmpty();
   }
 
   @Test

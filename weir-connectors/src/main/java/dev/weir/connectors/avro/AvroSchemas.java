@@ -9,7 +9,6 @@ import dev.weir.connectors.registry.SubjectVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
@@ -57,7 +56,9 @@ public final class AvroSchemas {
               .flatMap(earlier -> listBranches(earlier.schema()).stream())
               .anyMatch(branch -> findMeaning(branch).equals(MILLIS));
       Schema type = createType(ColumnValues.Type.fromColumn(column), isMillis);
-      history.forEach(earlier -> checkMeaning(earlier, type));
+      // The subject's owner may have named the logical type of a plain number later.
+      for (SubjectVersion<Schema.Field> earlier : history)
+        checkMeaning(earlier, type, !earlier.equals(history.getFirst()));
       fields.add(
           format.nullFlags().containsKey(column.name())
               ? new Schema.Field(
@@ -91,10 +92,14 @@ public final class AvroSchemas {
   }
 
   /** Other types fail the resolution, which the subject's compatibility level decides about. */
-  private static void checkMeaning(SubjectVersion<Schema.Field> earlier, Schema type) {
+  private static void checkMeaning(
+      SubjectVersion<Schema.Field> earlier, Schema type, boolean isSuperseded) {
     List<Schema> branches = listBranches(earlier.schema());
     boolean hasSameType = branches.stream().anyMatch(branch -> branch.getType() == type.getType());
     for (Schema branch : branches) {
+      if (isSuperseded
+          && branch.getType() == type.getType()
+          && findMeaning(branch).equals(NO_MEANING)) continue;
       if ((!hasSameType || branch.getType() == type.getType()) && isMisread(branch, type)) {
         throw earlier.createRefusal(
             earlier.schema().name(),
@@ -113,13 +118,8 @@ public final class AvroSchemas {
         && (earlierIndex > index || !findMeaning(earlier).equals(findMeaning(type)));
   }
 
-  /** Kafka Connect and Debezium name their logical types in a property of their own. */
   private static String findMeaning(Schema type) {
-    return Stream.of(LogicalType.LOGICAL_TYPE_PROP, "connect.name")
-        .map(type::getProp)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(NO_MEANING);
+    return Objects.requireNonNullElse(type.getProp(LogicalType.LOGICAL_TYPE_PROP), NO_MEANING);
   }
 
   private static List<Schema.Field> listFields(SubjectVersion<Schema> version) {

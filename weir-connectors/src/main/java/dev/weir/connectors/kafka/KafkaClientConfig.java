@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka;
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
 import dev.weir.api.internal.PropertiesFile;
+import dev.weir.connectors.PlainHttp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ public final class KafkaClientConfig {
   /** The system property with this process's zone, which is the default of {@code client.rack}. */
   public static final String ZONE_PROPERTY = "weir.zone";
 
+  private static final String TOKEN_URL = "sasl.oauthbearer.token.endpoint.url";
   private static final String RACK = "client.rack";
 
   /** Properties for which any other value would break a guarantee, or export telemetry. */
@@ -164,6 +166,9 @@ public final class KafkaClientConfig {
       if (fixedValue != null && !fixedValue.equalsIgnoreCase(value.strip())) {
         throw createError("%s must be '%s'; remove it".formatted(name, fixedValue));
       }
+      if (name.equals(TOKEN_URL) && value.strip().matches("(?i)http://.*"))
+        PlainHttp.checkCredentialUrl(
+            value.strip().replaceFirst("//.+@", "//"), TOKEN_URL + " of --" + flagName);
       valuesByName.put(name, value);
     }
     return valuesByName;

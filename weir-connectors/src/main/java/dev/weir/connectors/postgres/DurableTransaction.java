@@ -24,6 +24,12 @@ public final class DurableTransaction {
 
   private DurableTransaction() {}
 
+  /** Returns whether the transaction may have committed, without a standby's confirmation. */
+  public static boolean hasUnknownOutcome(Exception failure) {
+    return failure instanceof SQLException exception
+        && Database.TRANSACTION_RESOLUTION_UNKNOWN.equals(exception.getSQLState());
+  }
+
   /**
    * Runs {@code body} in a transaction of {@code connection}, which is in auto-commit mode. On
    * return its writes are on disk, also on the synchronous standbys.

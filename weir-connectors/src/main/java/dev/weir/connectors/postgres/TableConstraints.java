@@ -23,11 +23,12 @@ final class TableConstraints {
       boolean hasDeletes,
       boolean isVersioned) {}
 
-  private static final String DEFERRABLE_PREFIX = "deferrable:";
+  private static final String DEFERRABLE = "deferrable";
 
   /**
-   * Returns a refusal, or {@link #DEFERRABLE_PREFIX} and a constraint's name, in each row. A
-   * foreign key with an action is followed through other tables, which pass a change on.
+   * Returns a refusal, or {@link #DEFERRABLE} for a constraint to defer, in each row. A foreign key
+   * with an action is followed through other tables, which pass a change on. An invalid index is
+   * the copy that {@code REINDEX CONCURRENTLY} builds.
    */
   private static final String QUERY =
       """
@@ -47,15 +48,15 @@ final class TableConstraints {
         JOIN pg_constraint next ON next.conrelid = actions.confrelid
         WHERE contype = 'f' AND (confdeltype IN ('c', 'n', 'd') OR confupdtype IN ('c', 'n', 'd'))),
       ordered AS (
-        SELECT 'foreign key' AS kind, conname AS name, conrelid AS relid, connamespace AS namespace, condeferrable
+        SELECT 'foreign key' AS kind, conname AS name, conrelid AS relid, condeferrable, condeferred
         FROM tables JOIN pg_constraint ON conrelid = relid
         WHERE contype = 'f' AND confrelid IN (SELECT relid FROM tables) UNION ALL
-        SELECT 'unique or exclusion index', coalesce(conname, relname), relid, relnamespace, coalesce(condeferrable, false)
+        SELECT 'unique or exclusion index', coalesce(conname, relname), relid, coalesce(condeferrable, false), coalesce(condeferred, false)
         FROM tables JOIN pg_index ON indrelid = relid JOIN pg_class ON pg_class.oid = indexrelid
         LEFT JOIN pg_constraint ON conrelid = relid AND conindid = indexrelid AND contype IN ('u', 'x'),
         LATERAL (SELECT array_agg(attname::text) AS names, bool_or(attgenerated <> '') AS is_generated FROM pg_attribute
           WHERE attrelid = relid AND attnum = ANY (indkey[0:indnkeyatts - 1])) indexed
-        WHERE key <> '{}' AND NOT indisprimary AND (indisexclusion OR indisunique
+        WHERE key <> '{}' AND indisvalid AND NOT indisprimary AND (indisexclusion OR indisunique
           AND NOT coalesce(names @> key, false)
           AND (names && columns OR is_generated OR indexprs IS NOT NULL OR indpred IS NOT NULL))),
       additions AS (
@@ -70,10 +71,10 @@ final class TableConstraints {
       SELECT format('The foreign key %I of table %s has an ON DELETE or ON UPDATE action, which the order of one checkpoint''s writes could trigger. '
         || 'Replace it with one that is NO ACTION and DEFERRABLE, and try again.', conname, conrelid::regclass)
       FROM actions WHERE confrelid IN (SELECT relid FROM tables WHERE key <> '{}') UNION ALL
-      SELECT CASE WHEN condeferrable THEN 'deferrable:' || namespace::regnamespace || '.' || quote_ident(name)
+      SELECT CASE WHEN condeferrable THEN 'deferrable'
         ELSE format('The %s %I of table %s is checked after each write, but only a whole checkpoint is consistent. '
           || 'Replace it with a DEFERRABLE constraint, and try again.', kind, name, relid::regclass) END
-      FROM ordered UNION ALL
+      FROM ordered WHERE NOT condeferred UNION ALL
       SELECT format('Row-level security could hide rows of table %s from the sink''s deletes. '
         || 'Give the role BYPASSRLS, or policies with USING (true) and no restrictive one, and try again.', root::regclass)
       FROM roots, unnest(CASE WHEN is_versioned THEN '{r,w,d}' ELSE '{r,d}'::text[] END) command
@@ -91,9 +92,8 @@ final class TableConstraints {
 
   /** Halts unless the tables are safe to write, and defers their constraints until the commit. */
   void deferConstraints(Database database) throws SQLException {
-    List<String> names = checkConstraints(database);
-    if (!names.isEmpty())
-      database.executeStatement("SET CONSTRAINTS " + String.join(", ", names) + " DEFERRED");
+    // A name would also select the constraints of other tables.
+    if (checkConstraints(database)) database.executeStatement("SET CONSTRAINTS ALL DEFERRED");
   }
 
   /** Halts unless the tables are safe to write, and no crash can empty one. */
@@ -102,21 +102,20 @@ final class TableConstraints {
     var _ = checkConstraints(database);
   }
 
-  /** Returns the names of the constraints that a transaction must defer. */
-  private List<String> checkConstraints(Database database) throws SQLException {
-    List<String> names = new ArrayList<>();
-    for (String result :
+  /** Returns whether a transaction must defer a constraint. */
+  private boolean checkConstraints(Database database) throws SQLException {
+    List<String> results =
         database.queryValues(
             QUERY,
             listValues(Target::table),
             listValues(target -> String.join("\n", target.columns())),
             listValues(target -> String.join("\n", target.keyColumns())),
             listValues(Target::hasDeletes),
-            listValues(Target::isVersioned))) {
-      if (!result.startsWith(DEFERRABLE_PREFIX)) throw new JobHaltedException(result);
-      names.add(result.substring(DEFERRABLE_PREFIX.length()));
+            listValues(Target::isVersioned));
+    for (String result : results) {
+      if (!result.equals(DEFERRABLE)) throw new JobHaltedException(result);
     }
-    return names;
+    return !results.isEmpty();
   }
 
   private String[] listValues(Function<Target, Object> getter) {

@@ -150,7 +150,10 @@ class PostgresLayoutsTest {
   void checksDeferrableConstraintsAtCommit() throws Exception {
     publishRows(NODES, List.of(new Node(1, 2), new Node(2, 3), new Node(3, 1)));
     executeOnTable(
-        "ALTER TABLE $ ADD FOREIGN KEY (parent) REFERENCES $ DEFERRABLE, ADD UNIQUE (parent) DEFERRABLE");
+        "ALTER TABLE $ ADD FOREIGN KEY (parent) REFERENCES $ DEFERRABLE, ADD CONSTRAINT one_parent UNIQUE (parent) DEFERRABLE;"
+            + "CREATE TABLE other (id bigint CONSTRAINT one_parent CHECK (id > 0));"
+            + "CREATE UNIQUE INDEX rebuilt ON $ ((-id));"
+            + "UPDATE pg_index SET indisvalid = false WHERE indexrelid = 'rebuilt'::regclass");
     List<Node> changes = List.of(new Node(1, 3), new Node(2, -1));
     if (writerCount > 1) {
       assertThatThrownBy(() -> publishRows(NODES, changes)).hasMessageContaining("writers=1");

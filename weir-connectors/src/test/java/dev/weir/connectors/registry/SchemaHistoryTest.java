@@ -67,7 +67,7 @@ class SchemaHistoryTest {
           "total_cents", List.of("'long'", "'double'", "'string'", MILLIS),
           "tax_cents", List.of("'long'", "'int'", MICROS),
           "net_amount", List.of("'string'", DECIMAL, "'bytes'"),
-          "due_at", List.of(MILLIS, MICROS, "'long'"));
+          "due_at", List.of(MILLIS, MICROS));
 
   private static final Map<String, List<String>> PROTOBUF_TYPES =
       Map.of(
@@ -170,6 +170,23 @@ class SchemaHistoryTest {
       }
     }
     assertThat(readCount).isGreaterThan(HISTORY_COUNT / 2);
+  }
+
+  @Test
+  void acceptsLogicalTypeOnlyIfLatestVersionHasIt() {
+    RowFormat<Bill> format = RowFormat.forRecord(Bill.class);
+    SubjectVersion<Schema> plain = createTimeVersion("'long'");
+    SubjectVersion<Schema> annotated = createTimeVersion(MILLIS);
+    assertThat(AvroSchemas.deriveSchema("rows", format, List.of(annotated, plain)).text())
+        .contains("timestamp-millis");
+    assertThatThrownBy(() -> AvroSchemas.deriveSchema("rows", format, List.of(plain, annotated)))
+        .hasMessageContaining("has the logical type none");
+  }
+
+  private static SubjectVersion<Schema> createTimeVersion(String type) {
+    String text =
+        "{'type':'record','name':'rows','fields':[{'name':'due_at','type':" + type + "}]}";
+    return new SubjectVersion<>(1, new Schema.Parser().parse(text.replace('\'', '"')));
   }
 
   @Test

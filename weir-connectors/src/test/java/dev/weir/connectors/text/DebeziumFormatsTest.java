@@ -10,6 +10,7 @@ import dev.weir.api.JobHaltedException;
 import dev.weir.api.TableChange;
 import dev.weir.api.internal.table.RowImage;
 import dev.weir.api.internal.table.TableUpdate;
+import dev.weir.api.internal.table.ZeroKeyDeletion;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import dev.weir.api.source.Message;
@@ -65,13 +66,17 @@ class DebeziumFormatsTest {
   }
 
   @Test
-  void deletesKeyZeroOfDefaultReplicaIdentity() throws Exception {
+  void marksDeleteOfKeyZeroOnlyBesideOtherValues() throws Exception {
+    for (String key : new String[] {"{'id':0}", null})
+      assertThat(decodeMessage(FORMAT, key, "{'op':'d','before':{'id':0,'name':'','unread':7}}"))
+          .isInstanceOf(ZeroKeyDeletion.class);
     assertThat(decodeMessage(FORMAT, "{'id':0}", "{'op':'d','before':{'id':0,'name':'','a':null}}"))
+        .isNotInstanceOf(ZeroKeyDeletion.class)
         .isEqualTo(TableChange.createDeletion(0L));
   }
 
   @Test
-  void rejectsAvroDeleteWhoseKeyIsOutsideReplicaIdentity() throws Exception {
+  void marksAvroDeleteWhoseKeyIsOutsideReplicaIdentity() throws Exception {
     Schema row =
         SchemaBuilder.record("Value").fields().requiredLong("id").requiredLong("code").endRecord();
     Schema schema =
@@ -84,9 +89,9 @@ class DebeziumFormatsTest {
             .endRecord();
     var decoder = new AvroRecordDecoder<>(FORMAT, schema);
     assertThat(decoder.decodeRecord(new byte[] {0, 0, 2, 'd'}, 0, 4))
-        .isEqualTo(TableChange.createDeletion(0L));
-    assertThatThrownBy(() -> decoder.decodeRecord(new byte[] {0, 14, 2, 'd'}, 0, 4))
-        .hasMessageContaining("REPLICA IDENTITY lacks the primary key");
+        .isExactlyInstanceOf(TableChange.class);
+    assertThat(decoder.decodeRecord(new byte[] {0, 14, 2, 'd'}, 0, 4))
+        .isInstanceOf(ZeroKeyDeletion.class);
   }
 
   @Test
@@ -120,8 +125,6 @@ class DebeziumFormatsTest {
           {'id':7,'shop':1}|{'op':'d'}|more columns than [id]
           {'schema':{},'payload':{'id':7,'shop':1}}|{'op':'d'}|more columns than [id]
           {'number':7}|{'op':'d'}|id is absent
-          {'id':0}|{'op':'d','before':{'id':0,'name':'','unread':7}}|REPLICA IDENTITY lacks the primary key
-          |{'op':'d','before':{'id':0,'name':'Ada'}}|REPLICA IDENTITY lacks the primary key
           ||tombstone without a key
           |{'op':'d','before':null}|key and before are null
           |{'op':'u','before':{'id':6},'after':{'id':7,'name':'Ada'}}|different keys
@@ -180,7 +183,7 @@ class DebeziumFormatsTest {
     RowImage<Customer> image = new RowImage<>(UPSERT.row(), "5");
     assertThat(decodeImage(event.formatted("c", "after", "Ada"))).isEqualTo(image);
     assertThat(decodeImage(event.formatted("d", "before", "Ada"))).isEqualTo(image);
-    assertThat(decodeImage(event.formatted("d", "before", ""))).isNull();
+    assertThat(decodeImage("{'op':'d','before':{'id':7,'name':null}}")).isNull();
     assertThat(decodeImage(event.formatted("r", "after", "Ada"))).isNull();
   }
 

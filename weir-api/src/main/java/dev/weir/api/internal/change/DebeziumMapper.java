@@ -5,6 +5,7 @@ import dev.weir.api.TableChange;
 import dev.weir.api.internal.FieldNames;
 import dev.weir.api.internal.table.RowImage;
 import dev.weir.api.internal.table.TableFormats;
+import dev.weir.api.internal.table.ZeroKeyDeletion;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -78,10 +79,7 @@ public final class DebeziumMapper<K, V>
       return TableChange.createDeletion(message.decodeKey(messageKeyFormat));
     }
     K key = hasKey ? message.decodeKey(messageKeyFormat) : readImageKey(event);
-    if (event.mayLackKey() && key.equals(zeroKey)) {
-      throw new InvalidRecordException(
-          "the delete's key is 0 or empty, as Debezium writes it if the table's REPLICA IDENTITY lacks the primary key; set that to DEFAULT or FULL, and take a new snapshot. If that is the row's key, its tombstone deletes it");
-    }
+    if (event.mayLackKey() && key.equals(zeroKey)) return new ZeroKeyDeletion<>(key);
     TableChange<K, V> change = ChangeCodecs.createChange(key, event.row());
     return event.image() == null ? change : event.image().attachTo(change);
   }
@@ -128,19 +126,12 @@ public final class DebeziumMapper<K, V>
                   && ZeroValues.hasOtherColumn(fields, BEFORE)));
     }
 
-    /** Returns null unless {@code before} is a whole row, with more than its key and zeros. */
+    /** Returns null unless {@code before} is a valid row. Its columns may be fillers. */
     private @Nullable V findOldRow(FieldValues fields) {
       List<String> names = rowFormat.getFieldNames();
-      FieldNames keys = FieldNames.forNames(keyNames);
       try {
         if (!fields.isPresent(BEFORE) || fields.isNull(BEFORE)) return null;
-        FieldValues before = fields.getRecord(BEFORE, names);
-        for (int index = 0; index < names.size(); index++) {
-          if (keys.findIndex(names.get(index)) == FieldNames.UNKNOWN
-              && ZeroValues.hasOtherValue(before, index))
-            return rowFormat.decodeFields(new AvailableValues(before, names));
-        }
-        return null;
+        return rowFormat.decodeFields(new AvailableValues(fields.getRecord(BEFORE, names), names));
       } catch (InvalidRecordException | RuntimeException _) {
         return null; // The row's constructor may refuse a part of a row too.
       }

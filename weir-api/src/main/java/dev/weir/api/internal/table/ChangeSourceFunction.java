@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first function of a change stream. It keeps the partition and the generation of each key, as
- * a table does, but not its row, and emits the deletes that a reread proves.
+ * a table does, but only a checksum of its row, and emits the deletes that a reread proves.
  *
  * <p>Those deletes need a visit of all keys. The function is therefore keyed by a fixed number of
  * buckets, which the end of a reread can all address, and each bucket has a map of its keys.
@@ -42,18 +42,22 @@ public final class ChangeSourceFunction<K, V>
   private static final String CONFLICT_ADVICE =
       "Copy the changes to an input in which each key has one partition, and start a new job on it.";
 
-  private final TableSchema<K, Boolean> schema;
-  private final MapState<K, StoredRow<Boolean>> entries;
+  private final TableSchema<K, Integer> schema;
+  private final MapState<K, StoredRow<Integer>> entries;
   private final ReplacedKeys<K, V> replacedKeys;
+  private final Codec<V> rowCodec;
 
   /** The callbacks of a reread's checkpoint apply it completely, so it need not be saved. */
   private final Map<Integer, RereadHistory> historiesByPartition = new HashMap<>();
 
   private ChangeSourceFunction(StateRegistry registry, ChangeCodecs<K, V> source) {
-    schema = new TableSchema<>(source.originName(), source.keyCodec(), ChangeCodecs.PRESENCE_CODEC);
+    schema = RowChecksums.createSchema(source);
+    rowCodec = source.rowCodec();
     entries =
         registry.declareMapState(
-            "keys", source.keyCodec(), source.createStateCodec(schema.createStateCodec()));
+            "keys",
+            source.keyCodec(),
+            source.createStateCodec(RowChecksums.createEntryCodec(schema)));
     replacedKeys = new ReplacedKeys<>(registry, source);
   }
 
@@ -141,21 +145,20 @@ public final class ChangeSourceFunction<K, V>
       return;
     }
     K key = update.key();
-    StoredRow<Boolean> previous = entries.getValue(key);
-    TableUpdate<K, Boolean> presence =
+    StoredRow<Integer> previous = entries.getValue(key);
+    TableUpdate<K, Integer> presence =
         new TableUpdate<>(
             update.kind(),
             key,
-            update.row() == null ? null : true,
+            update.row() == null ? null : RowChecksums.computeChecksum(update.row(), rowCodec),
             update.generation(),
             update.gapOffset());
     if (update.isReread()) {
-      StoredRow<Boolean> next = schema.computeRereadRow(previous, presence, context);
+      StoredRow<Integer> next = schema.computeRereadRow(previous, presence, context);
       if (next != null) entries.putValue(key, checkKnown(key, next));
       return;
     }
-    if (previous != null && previous.row() != null)
-      replacedKeys.checkUpdate(update, previous.offset(), context);
+    replacedKeys.checkUpdate(update, previous, context);
     entries.putValue(key, schema.computeStoredRow(previous, presence, context, CONFLICT_ADVICE));
     context.emitRecord(ChangeCodecs.createChange(key, update.row()));
   }
@@ -163,21 +166,21 @@ public final class ChangeSourceFunction<K, V>
   /** Deletes the rows of the bucket that a reread has not found. */
   @Override
   public void processCheckpoint(KeyedContext<Long, TableChange<K, V>> context) {
-    List<Map.Entry<K, StoredRow<Boolean>>> deletions = new ArrayList<>();
+    List<Map.Entry<K, StoredRow<Integer>>> deletions = new ArrayList<>();
     entries.forEachEntry(
         (key, stored) -> {
           RereadHistory history = historiesByPartition.get(stored.partition());
           if (history == null || stored.row() == null) return;
-          StoredRow<Boolean> next = checkKnown(key, stored.applyRereads(history));
+          StoredRow<Integer> next = checkKnown(key, stored.applyRereads(history));
           if (next.row() == null) deletions.add(Map.entry(key, next));
         });
-    for (Map.Entry<K, StoredRow<Boolean>> deletion : deletions) {
+    for (Map.Entry<K, StoredRow<Integer>> deletion : deletions) {
       entries.putValue(deletion.getKey(), deletion.getValue());
       context.emitRecord(TableChange.createDeletion(deletion.getKey()));
     }
   }
 
-  private StoredRow<Boolean> checkKnown(K key, StoredRow<Boolean> stored) {
+  private StoredRow<Integer> checkKnown(K key, StoredRow<Integer> stored) {
     UnknownCause cause = stored.unknownCause();
     if (cause == null) return stored;
     throw new JobHaltedException(

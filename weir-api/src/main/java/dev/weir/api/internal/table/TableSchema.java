@@ -56,7 +56,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     return Codecs.createCodec(
         "table-row/1<%s|%s>".formatted(keyCodec.getSchema(), rowCodec.getSchema()),
         this::writeStoredRow,
-        this::readStoredRow);
+        input -> readStoredRow(input.readVarLong(), input));
   }
 
   private void writeStoredRow(StoredRow<V> stored, BinaryOutput output) {
@@ -72,8 +72,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     if (row != null) rowCodec.writeValue(row, output);
   }
 
-  private StoredRow<V> readStoredRow(BinaryInput input) {
-    long header = input.readVarLong();
+  StoredRow<V> readStoredRow(long header, BinaryInput input) {
     int partition = (int) header;
     boolean hasOffset = partition != SEVERAL_PARTITIONS && (partition & OFFSET_FLAG) != 0;
     long offsetAndCause = hasOffset ? input.readVarLong() : 0;
@@ -108,6 +107,12 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
       RecordContext<?> context,
       String conflictAdvice) {
     int partition = context.getPartition();
+    if (previous == null && change.kind() == TableUpdate.Kind.ZERO_KEY_DELETION) {
+      throw new JobHaltedException(
+          ("Job halted before partition=%s/%d offset=%d: the record deletes a key of 0 or empty text, which has never had a row. Debezium writes that if a table's REPLICA IDENTITY lacks the primary key, so the deleted row is unknown."
+                  + " Set it to DEFAULT or FULL, take a new snapshot into an empty topic, and start a new job on it. If the key is real, write a tombstone for it, and resume once compaction has removed the record.")
+              .formatted(name, partition, context.getOffset()));
+    }
     if (previous == null || previous.partition() == partition)
       return new StoredRow<>(
           partition, change.generation(), context.getOffset(), change.row(), null);

@@ -35,6 +35,8 @@ public record TableUpdate<K, V>(
   public enum Kind {
     ROW,
     DELETION,
+    /** See {@link ZeroKeyDeletion}. */
+    ZERO_KEY_DELETION,
     REREAD_ROW,
     REREAD_DELETION,
     REREAD_INVALID,
@@ -47,6 +49,7 @@ public record TableUpdate<K, V>(
 
   public static <K, V> TableUpdate<K, V> fromChange(TableChange<K, V> change, long generation) {
     Kind kind = change.row() == null ? Kind.DELETION : Kind.ROW;
+    if (change instanceof ZeroKeyDeletion) kind = Kind.ZERO_KEY_DELETION;
     return new TableUpdate<>(
         kind,
         change.key(),
@@ -72,6 +75,6 @@ public record TableUpdate<K, V>(
   }
 
   boolean isReread() {
-    return kind != Kind.ROW && kind != Kind.DELETION;
+    return kind != Kind.ROW && kind != Kind.DELETION && kind != Kind.ZERO_KEY_DELETION;
   }
 }

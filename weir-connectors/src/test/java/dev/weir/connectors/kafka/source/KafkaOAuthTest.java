@@ -196,6 +196,18 @@ final class KafkaOAuthTest {
         .hasMessageNotContaining("url-secret");
   }
 
+  @Test
+  void refusesPlainHttpEndpointOffLoopback() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("remote.properties"),
+            Files.readString(configFile).replace("http://127.0.0.1", "http://tokens.invalid"));
+    Source<String> source =
+        TestTopic.createSource(location, "direct", "kafka-config", file.toString());
+    assertThatThrownBy(() -> source.discoverPartitions(List.of()))
+        .hasMessageContaining("WEIR_ALLOW_HTTP_CREDENTIALS");
+  }
+
   private static boolean isTokenRefused(ReaderDriver driver) {
     try {
       var _ = driver.reader.readRecords(0, 1, driver.getCollector(0));
