@@ -8,6 +8,6 @@
 
 **Fix.** A built-in operator declares them (`OperatorSettings`), and the manifest saves them. For an earlier manifest they come from the job's previous jar. Changing the schemas instead would have refused every saved job.
 
-**Cost.** A savepoint of an earlier release has no settings to compare; `--functions-unchanged` then covers the aggregates, and nothing the retention.
+**Cost.** A savepoint or an export of an earlier release has no settings to compare, so a start from it needs `--functions-unchanged`.
 
 **Test.** `SavedStateAdmissionTest`.

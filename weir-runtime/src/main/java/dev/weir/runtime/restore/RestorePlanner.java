@@ -140,15 +140,27 @@ public final class RestorePlanner {
       StateDeclarations function = functions.get(operator.name());
       if (function == null || operator.handles().isEmpty()) continue;
       boolean isChangeFunction = ChangeStreamUpgrade.isChangeFunction(function);
-      if (!isChangeFunction && !function.expiresGroups()) continue;
+      if (!isChangeFunction && !function.expiresGroups()) {
+        checkSettingsKnown(operator.name(), function);
+        continue;
+      }
       Optional<String> change = DefinitionCheck.findChangedCode(saved.shape(), spec.version());
-      if (change.isEmpty()) return;
+      if (change.isEmpty()) continue;
       throw new ConfigurationException(
           (isChangeFunction
                   ? "%s The function %s belongs to a change stream, whose saved rows are not recomputed. If all of its filters, mappers, joiners and selectors give the same results as before, add --functions-unchanged. Otherwise start a new job with a new output."
                   : "%s The function %s belongs to groupUntil, whose expired keys would restart from zero with another start selector. If that selector gives the same results as before, add --functions-unchanged. Otherwise rename the operator and its stream.")
               .formatted(change.get(), operator.name()));
     }
+  }
+
+  /** A savepoint or an export of an earlier release has neither the settings nor the jar. */
+  private void checkSettingsKnown(String name, StateDeclarations function) {
+    JobShape.OperatorShape shape = savedShapes.get(name);
+    if (shape != null && shape.settings() == null && !function.getSettings().isEmpty())
+      throw new ConfigurationException(
+          "An earlier release has saved the state of the function %s without its settings. If they were %s, add --functions-unchanged."
+              .formatted(name, function.getSettings()));
   }
 
   private void checkFunctions(CheckpointManifest saved) {

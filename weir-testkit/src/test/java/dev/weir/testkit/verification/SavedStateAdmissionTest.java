@@ -2,6 +2,7 @@ package dev.weir.testkit.verification;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.Aggregates;
@@ -13,6 +14,7 @@ import dev.weir.api.source.EventTime;
 import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -133,6 +136,29 @@ final class SavedStateAdmissionTest {
           if (start == Start.IMPORT) return;
           run.addPartition(changes, createChanges(1));
           assertThat(run.readUpserts(flags.get("output"), "extremes")).containsEntry(1L, 1L);
+        });
+  }
+
+  @Test
+  void refusesUnknownSettingsOfEarlierReleaseUntilTheyAreDeclared() {
+    run.runScript(
+        this::buildGroupJob,
+        () -> {
+          run.addPartition(times, List.of(1L, 2L, 3L, 1000L));
+          saveState(Start.IMPORT);
+          String json =
+              new String(RecordJson.encodeRecord(exported), UTF_8)
+                  .replace("{\"retention\":\"1ms\"}", "null");
+          assertThatCode(
+                  () ->
+                      exported =
+                          RecordJson.decodeRecord(
+                              ("\n" + json).getBytes(UTF_8), "", CheckpointManifest.class))
+              .doesNotThrowAnyException();
+
+          assertRefusal(
+              Start.IMPORT, createVersion(FIRST_JAR, "retention", "2"), "without its settings");
+          startVersion(Start.IMPORT, declareVersion("retention", "1"));
         });
   }
 
