@@ -12,7 +12,7 @@
 
 **Fix.** An erasure is refused unless the function holds all of the key's state, overrides `processErasure` if an upsert stream follows it, and follows no other keyed function. `--allow-earlier-input` accepts that last risk for one command. Waiting for the earlier function's timers was rejected, because idle input never fires them; so was erasing there too, because its key may be another one. A table's state is recognized by its schema.
 
-Erasing a key of `deduplicateRecords` lets a repeated record pass. No program can avoid that: to recognize the record it would have to keep the key.
+An erased key of `deduplicateRecords` let a repeated record pass. As in the meter job, the key and the end of its retention now stay until that has passed.
 
 **Cost.** Some erasures need the flag, or an upgrade.
 

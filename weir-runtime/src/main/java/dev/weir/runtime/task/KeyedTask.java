@@ -2,6 +2,7 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.graph.KeyedNode;
 import dev.weir.api.internal.FunctionWrapper;
+import dev.weir.api.internal.operator.DeduplicationOperator;
 import dev.weir.api.internal.table.TableRuntime;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
@@ -254,8 +255,10 @@ public final class KeyedTask<K, T, R> extends Task {
     }
   }
 
+  /** Returns whether the function can emit deletes. A deduplication's callback emits nothing. */
   boolean processesErasure() {
-    return FunctionWrapper.overridesCallback(operator.function, "processErasure");
+    return !(operator.function instanceof DeduplicationOperator)
+        && FunctionWrapper.overridesCallback(operator.function, "processErasure");
   }
 
   /** Returns false while asynchronous calls precede the barrier. */

@@ -80,6 +80,7 @@ final class CompleteErasureTest {
     TWO_INPUTS("has no processErasure"),
     WINDOW("has no processErasure"),
     SORT("has no processErasure"),
+    DEDUPLICATION("has no processErasure"),
     DISTINCT_COUNT("counts distinct values");
 
     final String refusal;
@@ -169,6 +170,8 @@ final class CompleteErasureTest {
   private Graph graph = Graph.FUNCTION;
   private boolean hasEnds = true;
   private boolean isBlocked;
+  private boolean writesAppends;
+  private Duration inputDuration = Duration.ofMillis(1);
   private int requestCount;
 
   @ParameterizedTest
@@ -231,6 +234,23 @@ final class CompleteErasureTest {
   }
 
   @Test
+  void stillDropsTheDuplicatesOfAnErasedKey() {
+    graph = Graph.DEDUPLICATION;
+    writesAppends = true;
+    inputDuration = Duration.ofMinutes(1);
+    runScript(
+        () -> {
+          sleepForSeconds(10);
+          assertThat(readTotals()).containsKey(ERASED_KEY);
+          eraseKey(false);
+          sleepForSeconds(60);
+          assertThat(CountingCluster.readRows(getSink(), "totals"))
+              .hasSize(KEY_COUNT)
+              .doesNotHaveDuplicates();
+        });
+  }
+
+  @Test
   void waitsForTheLoadOfATable() {
     graph = Graph.TABLE;
     runScript(
@@ -281,7 +301,7 @@ final class CompleteErasureTest {
       tableLog.enableCaughtUpStatus();
       tableLog.addPartition(
           List.of(new LogEntry.Valid<>(new TableChange<>(ERASED_KEY, ERASED_KEY))), 1, 1);
-      addEvents(listEvents(), Duration.ofMillis(1));
+      addEvents(listEvents(), inputDuration);
       cluster.startNodes((_, arguments) -> buildPipeline(arguments));
       loop.runScenario(
           () -> {
@@ -355,13 +375,19 @@ final class CompleteErasureTest {
                   .sortByTime("totals", Event::time)
                   .discardLateRecords()
                   .mapRecords(event -> new Total(event.key(), 1));
+          case DEDUPLICATION ->
+              keyed
+                  .deduplicateRecords("totals", Event::time, Duration.ofDays(1))
+                  .discardLateRecords()
+                  .mapRecords(event -> new Total(event.key(), 1));
           case DISTINCT_COUNT ->
               windows
                   .countDistinct(
                       "totals", Event::time, Long.class, (key, _, count) -> new Total(key, count))
                   .discardLateRecords();
         };
-    totals.writeUpserts("totals", FORMAT, "key");
+    if (writesAppends) totals.writeAppends("totals", Total.class);
+    else totals.writeUpserts("totals", FORMAT, "key");
     return pipeline;
   }
 

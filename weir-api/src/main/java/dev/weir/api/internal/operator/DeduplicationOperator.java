@@ -53,4 +53,17 @@ public final class DeduplicationOperator<K, T>
     context.registerTimer(EventTimes.computeCleanupTime(time, retentionMillis));
     context.emitRecord(first);
   }
+
+  /** The suppressed time stays until it has passed, so that a repeated record is still dropped. */
+  @Override
+  public void processErasure(KeyedContext<K, T> context) {
+    Long suppressedTime = suppressedTimeState.getValue();
+    if (suppressedTime == null) return;
+    context.runAfterErasure(
+        () -> {
+          suppressedTimeState.setValue(suppressedTime);
+          context.registerTimer(
+              EventTimes.computeCleanupTime(suppressedTime - retentionMillis + 1, retentionMillis));
+        });
+  }
 }
