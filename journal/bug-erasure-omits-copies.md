@@ -8,6 +8,8 @@
 
 **Fix.** It adds the pending copies of `RetainedCheckpoints`, which it reads before it lists the targets, and every job of the cluster that descends from earlier state.
 
-**Cost.** None.
+A later independent test of this fix found three more omissions: the fork of a deleted fork, a job that was restored from a backup, and a backup with another name. Each job now records its ancestors (`JobRecord.Origin`), and the leader finds the job's other names in each given store, or warns that a store is missing. That test also found that a job's own function `NAME-distinct` was taken for a distinct count; the key's schema now decides.
 
-**Test.** `CompleteErasureTest.listsTheForksOfForksAndASavepointInProgress`.
+**Cost.** A store is listed whole if the job has used a name or store that is not known yet. A job that was imported from an export has no recorded ancestor.
+
+**Test.** `CompleteErasureTest.listsTheForksOfForksAndASavepointInProgress`, `ErasureCopiesTest`.

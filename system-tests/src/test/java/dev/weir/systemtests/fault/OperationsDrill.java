@@ -208,6 +208,7 @@ class OperationsDrill extends FaultTest {
 
     waitUntil(job::readCommits, commits -> commits.stream().anyMatch(Commit::hasErasures));
     assertThat(exportState(JOB, "after-erasure"))
+        .anyMatch(entry -> !isErasedEntry(entry))
         .filteredOn(OperationsDrill::isErasedEntry)
         .as("the last window's index, and its timer")
         .hasSize(2)

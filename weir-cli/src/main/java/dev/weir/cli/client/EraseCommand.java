@@ -34,7 +34,7 @@ public final class EraseCommand extends ControlCommands.JobCommand {
       names = "--backups",
       paramLabel = "LOCATION",
       description =
-          "Also list the backups with the job's name in this store. Repeatable. The schedule's are always listed.")
+          "Also list the job's backups in this store. Repeatable. The schedule's are always listed.")
   private List<String> backupLocations = new ArrayList<>();
 
   @Option(

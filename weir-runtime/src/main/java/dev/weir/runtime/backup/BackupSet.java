@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,12 +115,16 @@ public final class BackupSet {
   }
 
   public StartPoint findStartPoint(SavepointOrigin requested) throws IOException {
+    BackupManifest manifest = readManifest(requested.checkpoint());
     return new StartPoint(
-        requested.jobName(),
-        List.of(readManifest(requested.checkpoint()).checkpoint()),
-        requested.isInputReplaced(),
-        /* continuesOutput= */ false,
-        /* isShared= */ false);
+            requested.jobName(),
+            List.of(manifest.checkpoint()),
+            requested.isInputReplaced(),
+            /* continuesOutput= */ false,
+            /* isShared= */ false)
+        .addAncestors(
+            Stream.of(
+                new JobRecord.Ancestor(manifest.jobId(), manifest.checkpoint().checkpoint())));
   }
 
   /** Returns the keys of the decisions that reject a record which {@code source} has not read. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.storage.AbsentDirectoryException;
 import dev.weir.runtime.storage.ObjectStores;
@@ -93,6 +94,25 @@ public record BackupTarget(String location, String name) {
   public NavigableSet<Long> listCheckpoints() throws IOException {
     try (ObjectStore store = openStore()) {
       return new BackupSet(store, name).listBackups().navigableKeySet();
+    }
+  }
+
+  /** Returns a target for each name that has objects at this location. It lists all of them. */
+  public List<BackupTarget> listTargetsOfStore() throws IOException {
+    String prefix = JobRecord.JOBS_PREFIX + SavepointOrigin.BACKUP_ID_PREFIX;
+    try (ObjectStore store =
+        location.contains("://")
+            ? createStore()
+            : ObjectStores.openExistingStore(
+                location, JobRecord.JOBS_PREFIX.replaceFirst("/$", ""))) {
+      return store.listObjects(JobRecord.JOBS_PREFIX).stream()
+          .filter(object -> object.name().startsWith(prefix))
+          .map(
+              object ->
+                  new BackupTarget(
+                      location, object.name().substring(prefix.length()).split("/", 2)[0]))
+          .distinct()
+          .toList();
     }
   }
 

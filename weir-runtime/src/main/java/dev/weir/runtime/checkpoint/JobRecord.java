@@ -97,7 +97,24 @@ public record JobRecord(
   public record Share(String jobName, CheckpointRef savepoint) {}
 
   /** The checkpoint of another job from which this one has started. */
-  public record Origin(String jobId, long checkpoint, boolean isInputReplaced) {}
+  public record Origin(
+      String jobId, long checkpoint, boolean isInputReplaced, List<Ancestor> ancestors) {
+    public Origin {
+      ancestors = Objects.requireNonNullElse(ancestors, List.of()); // Absent before version 6.
+    }
+
+    public Origin(String jobId, long checkpoint, boolean isInputReplaced) {
+      this(jobId, checkpoint, isInputReplaced, List.of());
+    }
+
+    /** Returns the known checkpoints from which the state descends, nearest first. */
+    public Stream<Ancestor> streamLineage() {
+      return Stream.concat(Stream.of(new Ancestor(jobId, checkpoint)), ancestors.stream());
+    }
+  }
+
+  /** A checkpoint behind an {@link Origin}: that of a backup's job, or of an earlier parent. */
+  public record Ancestor(String jobId, long checkpoint) {}
 
   public JobRecord {
     scheduled = Objects.requireNonNullElse(scheduled, ScheduledSavepoints.NONE);

@@ -1,6 +1,8 @@
 package dev.weir.runtime.checkpoint;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A resolved {@link dev.weir.runtime.control.SavepointOrigin}.
@@ -16,12 +18,38 @@ public record StartPoint(
     List<CheckpointRef> manifests,
     boolean isInputReplaced,
     boolean continuesOutput,
-    boolean isShared) {
+    boolean isShared,
+    List<JobRecord.Ancestor> ancestors) {
+  private static final int MAX_ANCESTOR_COUNT = 100;
+
+  public StartPoint {
+    ancestors = Objects.requireNonNullElse(ancestors, List.of());
+  }
+
+  public StartPoint(
+      String jobId,
+      List<CheckpointRef> manifests,
+      boolean isInputReplaced,
+      boolean continuesOutput,
+      boolean isShared) {
+    this(jobId, manifests, isInputReplaced, continuesOutput, isShared, List.of());
+  }
+
+  public StartPoint addAncestors(Stream<JobRecord.Ancestor> earlier) {
+    return new StartPoint(
+        jobId,
+        manifests,
+        isInputReplaced,
+        continuesOutput,
+        isShared,
+        Stream.concat(ancestors.stream(), earlier).distinct().limit(MAX_ANCESTOR_COUNT).toList());
+  }
+
   public long getCheckpoint() {
     return manifests.getFirst().checkpoint();
   }
 
   public JobRecord.Origin toOrigin() {
-    return new JobRecord.Origin(jobId, getCheckpoint(), isInputReplaced);
+    return new JobRecord.Origin(jobId, getCheckpoint(), isInputReplaced, ancestors);
   }
 }

@@ -23,6 +23,8 @@ public record ErasureRequest(
   private static final int MAX_TEXT_LENGTH = 16 << 10;
 
   public ErasureRequest {
+    if (backupLocations != null && backupLocations.stream().anyMatch(Objects::isNull))
+      throw new ConfigurationException("backup_locations has a null element");
     if (function.length() + key.length() > MAX_TEXT_LENGTH)
       throw new ConfigurationException(
           "The function and the key have more than %d characters".formatted(MAX_TEXT_LENGTH));

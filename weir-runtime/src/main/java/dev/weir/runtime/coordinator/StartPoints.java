@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the checkpoint from which a <em>fork</em>, a job with an origin, starts, and keeps a shared
@@ -54,7 +55,18 @@ final class StartPoints {
     return jobs.findJob(requested.jobName())
         .map(parent -> shareSavepoint(parent, submission.name(), requested))
         .orElseGet(() -> findStoredCheckpoint(requested))
-        .thenApply(Optional::of);
+        .thenApply(startPoint -> Optional.of(addLineage(startPoint)));
+  }
+
+  /** An erasure finds the job by these, also after the jobs between them are deleted. */
+  private StartPoint addLineage(StartPoint startPoint) {
+    List<String> parentIds =
+        startPoint.toOrigin().streamLineage().map(JobRecord.Ancestor::jobId).toList();
+    return startPoint.addAncestors(
+        jobs.listRecords().stream()
+            .filter(record -> parentIds.contains(record.id()))
+            .flatMap(record -> Stream.ofNullable(record.origin()))
+            .flatMap(JobRecord.Origin::streamLineage));
   }
 
   /** Reads only the job's record, because the savepoint may have been deleted since. */

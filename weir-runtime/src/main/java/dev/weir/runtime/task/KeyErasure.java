@@ -69,10 +69,21 @@ public record KeyErasure(
       throw new ConfigurationException(
           "The function %s is a running aggregate or top list, which cannot delete a key's rows or distinct values. To erase keys, use a change stream or a keyed function with processErasure."
               .formatted(name));
-    if (plan.listUpstreamFunctions(name).contains(name + "-distinct"))
+    if (plan.listUpstreamFunctions(name).contains(name + "-distinct")
+        && holdsDistinctValues(name + "-distinct", plan))
       throw new ConfigurationException(
           "The function %1$s counts distinct values, which %1$s-distinct holds under other keys until their windows close. To erase keys, use a keyed function with a map state."
               .formatted(name));
+  }
+
+  /** A job may give its own function such a name, so the key's schema decides. */
+  private static boolean holdsDistinctValues(String name, ExecutionPlan plan) {
+    return plan.getGraph().nodes().stream()
+        .anyMatch(
+            node ->
+                node instanceof KeyedNode<?, ?, ?> keyed
+                    && keyed.name().equals(name)
+                    && keyed.partitioning().keyCodec().getSchema().startsWith("distinct<"));
   }
 
   private static boolean processesErasure(int stage, List<Task> tasks) {

@@ -73,7 +73,7 @@ final class CompleteErasureTest {
     FUNCTION(""),
     TABLE(""),
     SORT_BEFORE("sort precedes totals"),
-    DEDUPLICATION_BEFORE("first precedes totals"),
+    DEDUPLICATION_BEFORE("totals-distinct precedes totals"),
     JOIN_BEFORE("join precedes totals"),
     WINDOW_BEFORE("window precedes totals"),
     NO_CALLBACK("has no processErasure"),
@@ -276,6 +276,12 @@ final class CompleteErasureTest {
           long forkSavepoint = sendRequest(control -> control.createSavepoint("fork"));
           submitJob("second-fork", new SavepointOrigin("fork", forkSavepoint, false, false));
           sleepForSeconds(5);
+          assertThat(eraseKey(false).sharingJobs()).containsExactly("fork", "second-fork");
+          sleepForSeconds(5);
+          sendRequest(control -> control.cancelJob("fork").thenApply(_ -> true));
+          sendRequest(
+              control ->
+                  control.deleteJob("fork", new RequestTag("deletion")).thenApply(_ -> true));
           // A savepoint reads the store, and an erasure the local copies.
           for (var worker : client.findStatus().orElseThrow().workers())
             cluster.getService("objects").setReadDelay(worker.name(), Duration.ofSeconds(10));
@@ -291,7 +297,7 @@ final class CompleteErasureTest {
           assertThat(savepoints.getFirst()).isNotDone();
           assertThat(loop.waitUntil(savepoints.getFirst()::isDone, TIMEOUT)).isTrue();
           assertThat(result.savepoints()).containsExactly(first, savepoints.getFirst().join());
-          assertThat(result.sharingJobs()).containsExactly("fork", "second-fork");
+          assertThat(result.sharingJobs()).containsExactly("second-fork");
         });
   }
 
@@ -332,7 +338,7 @@ final class CompleteErasureTest {
           case DEDUPLICATION_BEFORE ->
               countEvents(
                   keyed
-                      .deduplicateRecords("first", Event::time, Duration.ofMillis(1))
+                      .deduplicateRecords("totals-distinct", Event::time, Duration.ofMillis(1))
                       .discardLateRecords());
           case JOIN_BEFORE ->
               countEvents(

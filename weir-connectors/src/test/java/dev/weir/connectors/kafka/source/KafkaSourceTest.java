@@ -112,6 +112,30 @@ final class KafkaSourceTest {
     }
   }
 
+  /** An erasure waits until a checkpoint has reached these ends. */
+  @Test
+  void fetchesEndBehindOpenTransactionButNotBehindLaterOnes() throws Exception {
+    topic.createTopic(1);
+    topic.appendValues(0, generateValues("before", 1));
+    var source = topic.createUnboundedSource("direct");
+    try (var producer = createTransactionalProducer("open");
+        ReaderDriver driver = new ReaderDriver(source)) {
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, generateValues("open", 1));
+      topic.appendValues(0, generateValues("committed", 1));
+
+      long endOffset =
+          source.fetchEndOffsets(source.discoverPartitions(List.of())).orElseThrow().get(0);
+
+      assertThat(endOffset).isEqualTo(3);
+      producer.abortTransaction();
+      producer.beginTransaction();
+      topic.appendValues(producer, 0, generateValues("later", 1));
+      driver.readToOffset(0, 4);
+      assertThat(driver.reader.getPosition(0).offset()).isGreaterThanOrEqualTo(endOffset);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"direct", "consumer"})
   void agesEndOffsetBehindOpenTransaction(String readerName) throws Exception {

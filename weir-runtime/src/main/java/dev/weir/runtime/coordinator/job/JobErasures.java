@@ -9,6 +9,7 @@ import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,13 +57,9 @@ public final class JobErasures {
     SavepointSchedule schedule = record.scheduled().schedule();
     List<BackupRequest> requests = new ArrayList<>(requestedBackups);
     if (schedule != null && schedule.backup() != null) requests.add(schedule.backup());
-    List<BackupTarget> targets =
-        requests.stream()
-            .map(request -> new BackupTarget(request.location(), request.name()))
-            .distinct()
-            .toList();
-    Set<ErasureResult.Backup> backups = new LinkedHashSet<>();
     List<String> warnings = new ArrayList<>();
+    Set<BackupTarget> targets = findTargets(record, requests, warnings);
+    Set<ErasureResult.Backup> backups = new LinkedHashSet<>();
     for (BackupTarget target : targets) {
       try {
         for (long backup : target.listCheckpoints().headSet(checkpoint, false))
@@ -89,20 +86,55 @@ public final class JobErasures {
         warnings);
   }
 
+  /**
+   * Adds the job's other names in the requested stores, and warns of any further target. Blocks.
+   */
+  private static Set<BackupTarget> findTargets(
+      JobRecord record, List<BackupRequest> requests, List<String> warnings) {
+    Set<BackupTarget> targets = new LinkedHashSet<>();
+    requests.forEach(request -> targets.add(new BackupTarget(request.location(), request.name())));
+    Set<String> unlistedIds = new HashSet<>(record.savepointLog().backupTargetIds());
+    for (BackupTarget target : targets) {
+      unlistedIds.remove(target.computeId());
+      unlistedIds.remove(target.computeLocationId());
+    }
+    for (BackupTarget target : List.copyOf(targets)) {
+      if (unlistedIds.isEmpty()) break;
+      try {
+        for (BackupTarget sibling : target.listTargetsOfStore()) {
+          if (unlistedIds.remove(sibling.computeId())) targets.add(sibling);
+        }
+      } catch (IOException | RuntimeException _) {
+        // The ids remain, for the warning below.
+      }
+    }
+    if (!unlistedIds.isEmpty())
+      warnings.add(
+          "The job has had backups that are not listed here. Unless they are deleted, they have the key; --backups lists those of a store.");
+    return targets;
+  }
+
   /** Returns the jobs whose state derives from that of {@code parent} before {@code checkpoint}. */
   private static Stream<String> streamDescendants(
       JobRecord parent, long checkpoint, List<JobRecord> allJobs) {
     Stream<String> sharingNames =
         parent.shares().stream()
             .filter(share -> share.savepoint().checkpoint() < checkpoint)
-            .map(JobRecord.Share::jobName);
+            .map(JobRecord.Share::jobName)
+            .filter(
+                name ->
+                    allJobs.stream().noneMatch(job -> job.name().equals(name) && job.isDeleted()));
     Stream<String> forkNames =
         allJobs.stream()
             .filter(
                 job ->
                     job.origin() != null
-                        && job.origin().jobId().equals(parent.id())
-                        && job.origin().checkpoint() < checkpoint)
+                        && job.origin()
+                            .streamLineage()
+                            .anyMatch(
+                                ancestor ->
+                                    ancestor.jobId().equals(parent.id())
+                                        && ancestor.checkpoint() < checkpoint))
             .flatMap(
                 job ->
                     Stream.concat(

@@ -60,7 +60,8 @@ final class JobHalter {
     if (!halt.configuration().equals(job.getConfiguration())) {
       pendingHalt = null;
       if (controller.getAttempt().isPresent())
-        controller.restartJob(halt.message(), false, Duration.ZERO);
+        controller.restartJob(
+            "The previous version failed: " + halt.message(), false, Duration.ZERO);
     } else if (!job.store().hasPendingChanges()
         && (!mayHaveUnpublishedOutput() || job.leader().getNanos() - halt.deadlineNanos() >= 0)) {
       recordHalt(halt.message());

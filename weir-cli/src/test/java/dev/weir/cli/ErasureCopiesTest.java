@@ -1,0 +1,30 @@
+package dev.weir.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.testing.ProcessTest;
+import dev.weir.cli.testing.Weir;
+import org.junit.jupiter.api.Test;
+
+/** An erasure names the backups of any name, and the jobs that were restored from them. */
+class ErasureCopiesTest extends ProcessTest {
+  private static final String ERASURE =
+      "state erase counting --cluster cluster --function counter --key 1 --allow-earlier-input";
+
+  @Test
+  void listsANamedBackupAndItsRestoredJob() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1");
+    weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
+    Weir.waitUntil(
+        () -> weir.readJson("status --cluster cluster").at("/jobs/0/published_checkpoint").asLong(),
+        checkpoint -> checkpoint > 0);
+    weir.runCommand("backup counting --cluster cluster --to cluster/snapshots --name monthly");
+    weir.runCommand("restore monthly --cluster cluster --name copy --output copy");
+
+    assertThat(weir.readJson(ERASURE).get("warnings")).hasSize(1);
+    JsonNode result = weir.readJson(ERASURE + " --backups cluster/snapshots");
+    assertThat(result.get("backups").findValuesAsText("name")).containsExactly("monthly");
+    assertThat(result.get("sharing_jobs").toString()).isEqualTo("[\"copy\"]");
+  }
+}
