@@ -34,4 +34,5 @@ Rows of fired windows, of expired groups and of a stream without state are in no
 
 - The selectors of windows and joins seemed to need the flag too. They do not: a window's identity is its time, so a fired one cannot return, whatever the selector says. Only `groupUntil` derives the end from a key that may return.
 - A stream without state first counted as complete, since no saved row was missing. An independent test showed a table of latest prices with 1 of 10 products.
+- A replaced input seemed to repeat all earlier records. It may start anywhere, so it is no exception.
 - Renaming a shuffled upsert stream, which the refusals advise, was itself refused for its stateless shuffle function. The random test found that.

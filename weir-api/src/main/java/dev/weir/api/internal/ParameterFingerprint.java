@@ -112,6 +112,7 @@ public enum ParameterFingerprint {
     String text = formatWithoutIdentity(value);
     List<String> words = streamSortedWords(text).toList();
     FieldDescriber describer = new FieldDescriber(new HashSet<>(words));
+    var _ = describer.describeValue(value, 0); // Finds the elements of all sets.
     String fields = describer.describeValue(value, 0);
     return describer.hasUnorderedField
         ? Stream.concat(words.stream(), Stream.of(fields))
@@ -122,6 +123,7 @@ public enum ParameterFingerprint {
   private static final class FieldDescriber {
     private final Set<String> shownWords;
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<String> unorderedElements = new HashSet<>();
     boolean hasUnorderedField;
 
     FieldDescriber(Set<String> shownWords) {
@@ -133,27 +135,40 @@ public enum ParameterFingerprint {
       return switch (value) {
         case Set<?> set -> {
           hasUnorderedField |= set.size() > 1;
-          yield describeElements(set, depth).sorted().toList().toString();
+          List<String> elements = describeElements(set, depth).sorted().toList();
+          unorderedElements.addAll(elements);
+          yield elements.toString();
         }
-        case Map<?, ?> map -> describeValue(map.entrySet(), depth);
+        case Map<?, ?> map ->
+            describeValue(map.keySet(), depth) + describeValue(map.entrySet(), depth);
         case Map.Entry<?, ?> entry ->
             describeList(Arrays.asList(entry.getKey(), entry.getValue()), depth);
-        case Collection<?> collection -> describeList(collection, depth);
+        case Collection<?> collection -> describeSequence(collection, depth);
         case Optional<?> optional -> describeValue(optional.orElse(null), depth);
-        case Object[] array -> describeList(Arrays.asList(array), depth);
+        case Object[] array -> describeSequence(Arrays.asList(array), depth);
         default -> describeObject(value, depth);
       };
     }
 
     private String describeObject(Object value, int depth) {
       if (value instanceof Enum<?> || value.getClass().getModule().isNamed())
+        // A text may be derived from a set.
         return streamSortedWords(value).allMatch(shownWords::contains)
-            ? formatWithoutIdentity(value)
+            ? streamSortedWords(value).toList().toString()
             : "";
       if (!visited.add(value)) return "";
       String fields = describeList(listFieldValues(value), depth);
       visited.remove(value);
       return fields;
+    }
+
+    /** A list may be the copy of a set. */
+    private String describeSequence(Collection<?> sequence, int depth) {
+      List<String> elements = describeElements(sequence, depth).toList();
+      return (unorderedElements.containsAll(elements)
+              ? elements.stream().sorted().toList()
+              : elements)
+          .toString();
     }
 
     private String describeList(Collection<?> elements, int depth) {

@@ -23,9 +23,13 @@ final class ParameterFingerprintTest {
   private static final class Tariff {
     private final List<Integer> prices;
     private final Set<String> regions;
+    final Pattern regionPattern;
+    final List<String> regionList;
 
     Tariff(List<Integer> prices, String... regions) {
       this.prices = prices;
+      regionPattern = Pattern.compile(String.join("|", regions));
+      regionList = List.of(regions);
       this.regions = new LinkedHashSet<>(List.of(regions));
     }
 

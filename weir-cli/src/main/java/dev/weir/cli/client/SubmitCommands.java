@@ -247,7 +247,7 @@ public final class SubmitCommands {
         throw new ConfigurationException(
             "A restored job needs new outputs. Pass --output, or the job's own flag for them.");
       for (String flag : options.selectKeptFlags(backup).keySet()) {
-        if (options.getSinkLocationFlags().contains(flag))
+        if (JobFlags.isOutputFlag(flag) || options.getSinkLocationFlags().contains(flag))
           throw new ConfigurationException(
               "The backup has --%1$s, and a restored job needs new outputs. Pass that flag, or add --unset %1$s."
                   .formatted(flag));

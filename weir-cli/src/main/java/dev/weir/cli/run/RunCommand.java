@@ -102,7 +102,14 @@ public final class RunCommand implements Callable<Integer> {
           definition = options.captureDefinition(jobType, jar, previous.definition());
         if (origin != null && hasStartedFrom(previous, origin)) origin = null;
       }
-      options.checkUnsetFlags(previous == null ? null : previous.definition());
+      // After a crash, the command of an upgrade still unsets a flag that only the old jar read.
+      boolean isRepeatedUpgrade =
+          isUpgrade
+              && previous != null
+              && jar.isPresent()
+              && jar.get().getObjectName().equals(previous.definition().jarObject());
+      if (!isRepeatedUpgrade)
+        options.checkUnsetFlags(previous == null ? null : previous.definition());
       // A saved job has run without the flag, and must be able to resume.
       if (jobs.isEmpty() || isUpgrade) options.checkFlagsUnambiguous();
       // The worker also verifies the savepoint of a halted job.

@@ -120,10 +120,16 @@ public final class DefinitionCheck {
 
   /** An option in the location of an input is saved as the parameter {@code TOPIC.OPTION}. */
   private static boolean isGivenAsOption(String parameterName, JobVersion job) {
-    return job.parameterTexts().entrySet().stream()
-        .filter(text -> text.getKey().startsWith(JobArguments.INPUT_OPTION_NAMES_PREFIX))
-        .flatMap(text -> Stream.of(text.getValue().split(",", -1)))
-        .anyMatch(option -> parameterName.endsWith("." + option));
+    int separatorIndex = parameterName.lastIndexOf('.');
+    return separatorIndex > 0
+        && job.arguments().findValues("").values().stream()
+            .filter(
+                location ->
+                    location.contains("/" + parameterName.substring(0, separatorIndex) + "?"))
+            .anyMatch(
+                location ->
+                    listOptionNames(location)
+                        .contains(parameterName.substring(separatorIndex + 1)));
   }
 
   private static boolean isOmitted(String name, JobVersion job, DroppedNames dropped) {

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 final class UpsertWriters {
   private final CheckpointManifest saved;
   private final ExecutionPlan plan;
-  private final boolean isInputReplaced;
   private final List<Node> nodes;
   private final Map<String, StateDeclarations> functions;
 
@@ -32,7 +31,6 @@ final class UpsertWriters {
       CheckpointManifest saved, RestoreSpec spec, Map<String, StateDeclarations> functions) {
     this.saved = saved;
     plan = spec.version().plan();
-    isInputReplaced = spec.isInputReplaced();
     this.functions = functions;
     nodes = plan.getGraph().nodes();
   }
@@ -95,9 +93,8 @@ final class UpsertWriters {
   }
 
   private boolean hasReadRecords(SourceNode<?> node) {
-    return !isInputReplaced
-        && saved.sources().stream()
-            .anyMatch(source -> source.name().equals(node.name()) && !source.hasReadNothing());
+    return saved.sources().stream()
+        .anyMatch(source -> source.name().equals(node.name()) && !source.hasReadNothing());
   }
 
   private StateDeclarations getFunction(String name) {

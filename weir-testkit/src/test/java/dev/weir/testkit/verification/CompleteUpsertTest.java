@@ -170,6 +170,14 @@ final class CompleteUpsertTest {
           assertThatThrownBy(() -> upgradeJob("extra", "stateless"))
               .hasMessageContaining("that the source numbers has read");
           upgradeJob("extra", "stateless", "stream:latest");
+
+          // Another input need not repeat the earlier records.
+          SavepointOrigin origin = new SavepointOrigin("job", run.stopJob("job"), true, false);
+          assertThatThrownBy(
+                  () ->
+                      run.submitJob(
+                          createVersion("copy", replaceFlag("output", "copy"), origin, 1)))
+              .hasMessageContaining("--drop-saved stream:latest");
         });
   }
 

@@ -181,6 +181,7 @@ final class ContinuedStateTest {
         arguments -> {
           String location = arguments.getRequiredSetting("input");
           arguments.saveInputOptions("input", location.contains("format") ? "format=json" : "");
+          var _ = arguments.getString("receipt.format", location.contains("three") ? "b" : "a");
           if (location.contains("format"))
             arguments.getString("t.format", location.contains("avro") ? "avro" : "json");
           String output = arguments.getRequiredSetting("output");
@@ -198,6 +199,11 @@ final class ContinuedStateTest {
           assertThatThrownBy(
                   () -> run.upgradeJob(createReader("job", "a://two/t?format=json&units=u", null)))
               .hasMessageContaining("--input with the options [group]");
+          assertThatThrownBy(
+                  () ->
+                      run.upgradeJob(
+                          createReader("job", "a://three/t?format=json&group=g&units=u", null)))
+              .hasMessageContaining("omits --receipt.format");
           run.upgradeJob(createReader("job", "a://one/t?format=avro&group=g&units=u", null));
           SavepointOrigin origin = new SavepointOrigin("job", run.stopJob("job"), false, false);
           JobSubmission copy = createReader("copy", "a://two/mirror.t", origin);
