@@ -8,7 +8,7 @@
 
 **Fix.** A line halts the job if it names each field but for further text before the first name. `--on-appended-header reject` declares such lines data. A first cell that is wholly quoted is data, because an appended name would be outside its quotes.
 
-**What cannot be known.** If the job has one field and the second export renames the other columns, as in `(2 rows)user,comment` below `note,user`, the line has nothing that the record `superuser,comment` lacks.
+**What cannot be known.** If the job has one field and the second export renames the other columns, as in `(2 rows)user,comment` below `note,user`, the line has nothing that the record `superuser,comment` lacks (`files/renamed-header-after-footer-swaps-columns`).
 
 **Cost.** `monkey,value` below `key,value` halts until the flag is set.
 

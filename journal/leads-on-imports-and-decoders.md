@@ -11,4 +11,4 @@
 
 ## A record of another type (Protobuf and JSON)
 
-A Protobuf message has field numbers and no names. An envelope whose fields are all undeclared has the same decoded form as a message of default values from a newer producer, and a number whose unit has changed has the same bytes. So no reader can tell them apart without a schema, and a schema id that the user lists declares its type. The meter job is not affected, because such a record lacks its fields and is `invalid`. For other jobs this stays a known issue.
+A Protobuf message has field numbers and no names. An envelope whose fields are all undeclared has the same decoded form as a message of default values from a newer producer, and a number whose unit has changed has the same bytes. So no reader can tell them apart without a schema, and a schema id that the user lists declares its type. The meter job is not affected, because such a record lacks its fields and is `invalid`. For other jobs this stays a known issue. A changed unit passes in every job (`files/changed-unit-is-not-detected`).
