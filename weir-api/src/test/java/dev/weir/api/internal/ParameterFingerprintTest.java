@@ -20,6 +20,7 @@ final class ParameterFingerprintTest {
     }
   }
 
+  @SuppressWarnings("UnusedVariable") // The fingerprint reads the fields that toString omits.
   private static final class Tariff {
     private final List<Integer> prices;
     private final Set<String> regions;
