@@ -1,6 +1,6 @@
 # Independent tests of the fixes for lost data and wrong answers
 
-Six tests checked the fixes made after 0b59c3e9, and had 37 finds. The `bug-` files describe the corrections.
+Six tests checked the fixes made after 0b59c3e9, and had 37 finds.
 
 | The test of | Ran | Found |
 | --- | --- | --- |
@@ -15,7 +15,7 @@ Some fixes were only read, among them cluster ids, mirror fingerprints, the dash
 
 ## Replaced tests
 
-Those tests and a final review, which only read, compared each changed test with its original. All are at least as strict, but for these.
+Those tests and a final review read each change. All are at least as strict, but for these.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -39,6 +39,7 @@ The final review found `ContinuedStateTest`, `SavedStateAdmissionTest`, `Paramet
 | `operators/bounded-change-stream-stays-finished` | `--unset bounded --functions-unchanged` to the upgrade | An omitted flag keeps its value, and a change stream's changed parameter needs the declaration. Stricter: a refusal now fails |
 | `operators/readded-change-stream-keeps-deleted-rows` | `--unset customers` to the rollback | An omitted flag keeps its value |
 | `backup/erase-omits-running-backup` | `--drop-saved stream:totals` to the restore | Incomplete upsert output is refused unless it is named |
+| `sinks/upgrade-of-silent-sink-stops-other-sinks` | `--drop-saved stream:latest` to the upgrade | That refusal came before the silent sink was reached |
 | `backup/erase-precedes-sorted-input` | `--allow-earlier-input` to the control's erasure | A sort precedes the function in the control too |
 | `defaults/group-start-change-restarts-total` | `--functions-unchanged` to the control's upgrade | A rebuilt jar counts as a new one |
 
