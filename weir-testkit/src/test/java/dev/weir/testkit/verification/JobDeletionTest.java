@@ -131,8 +131,10 @@ final class JobDeletionTest {
           run.shareImport(origin);
           SimulatedSink sink = run.addSink("child");
           run.submitJob("child", Map.of("output", "child"), origin);
+          while (findStatus("child").orElseThrow().message().contains("so delete none"))
+            run.sleepFor(Duration.ofMillis(1));
           assertThat(findStatus("child").orElseThrow().message())
-              .containsAnyOf("Keep jobs/_import-history/", "so delete none");
+              .contains("Keep jobs/_import-history/");
           run.sleepFor(DELAY);
           stopJob("child");
 
