@@ -143,6 +143,16 @@ final class AddedPartitionTest {
   /** No check can follow the last records before the outage, so only those wait for its end. */
   @Test
   void publishesWhatWasCheckedBeforeAnOutageOfTheSource() {
+    assertPublicationDuringOutage();
+  }
+
+  @Test
+  void endsTheCommitIntervalDuringAnOutageOfTheSource() {
+    run.output.setCommitInterval(Duration.ofSeconds(30));
+    assertPublicationDuringOutage();
+  }
+
+  private void assertPublicationDuringOutage() {
     runJob(
         () -> {
           long endOffset = run.input.getReadableEndOffset(0);

@@ -94,10 +94,17 @@ public final class Publications {
           controller.publishNext(
               awaitsFirstSink
                   || hasEnded
+                  || hasSaveStalled(controller.getSink())
                   || listener.isHaltPending()
                   || listener.awaitsPublication(sink)
                   || listener.listAwaitedSinks().contains(sink));
         });
+  }
+
+  /** A later save ends a commit interval, but an outage of the input can prevent that save. */
+  private boolean hasSaveStalled(OutputShape.SinkShape sink) {
+    return sink.commitIntervalMillis() > 0
+        && job.leader().getMillisSince(saveNanos) >= sink.commitIntervalMillis();
   }
 
   /** An upgrade that changes a sink may be the one that drops the first, so it never waits. */
