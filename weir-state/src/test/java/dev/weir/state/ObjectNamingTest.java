@@ -4,7 +4,6 @@ import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
@@ -70,13 +69,9 @@ class ObjectNamingTest {
       List<StateHandle> handles = List.of(handle);
       AtomicInteger checkCount = new AtomicInteger();
       stores.objects.failsPut = () -> checkCount.incrementAndGet() == 4;
-      assertThatThrownBy(
-              () -> new SnapshotCopier(stores.objects, "", "new/", "first-").copySnapshots(handles))
+      assertThatThrownBy(() -> stores.copySnapshots("", "new/", "first-", handles))
           .hasMessageStartingWith("Injected failure after");
-      StateHandle copy =
-          new SnapshotCopier(stores.objects, "", "new/", "second-")
-              .copySnapshots(handles)
-              .get(handle);
+      StateHandle copy = stores.copySnapshots("", "new/", "second-", handles).get(handle);
 
       stores.objects.objects.keySet().removeIf(name -> !name.startsWith("new/second-"));
       StoreSpec spec =

@@ -165,10 +165,7 @@ class RestoreCostTest {
       assertThat(stores.objects.readCount).as("only the root").hasValue(1);
 
       handles =
-          List.copyOf(
-              new SnapshotCopier(stores.objects, "jobs/c/", "jobs/d/", "data/d-")
-                  .copySnapshots(handles)
-                  .values());
+          List.copyOf(stores.copySnapshots("jobs/c/", "jobs/d/", "data/d-", handles).values());
       stores.objects.objects.keySet().removeIf(name -> !name.startsWith("jobs/d/"));
       assertThat(Snapshots.verifySnapshot(stores.objects.withPrefix("jobs/d/"), handles.getFirst()))
           .anyMatch(summary -> summary.entryCount() == 50_000);

@@ -1,11 +1,15 @@
 package dev.weir.state;
 
+import dev.weir.state.snapshot.SnapshotCopier;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -118,6 +122,20 @@ final class TestStores implements AutoCloseable {
 
   void runBackgroundJobs() {
     while (!backgroundJobs.isEmpty()) backgroundJobs.remove().run();
+  }
+
+  /** Copies the tables of {@code handles}, and returns the handles of the copies. */
+  Map<StateHandle, StateHandle> copySnapshots(
+      String sourcePrefix, String targetPrefix, String namePrefix, List<StateHandle> handles)
+      throws IOException {
+    SnapshotCopier copier = new SnapshotCopier(objects, sourcePrefix, targetPrefix, namePrefix);
+    Map<String, String> copyNames = new HashMap<>();
+    for (ObjectInfo source : copier.listTableObjects(handles)) {
+      String name = namePrefix + copyNames.size();
+      objects.putObject(targetPrefix + name, objects.getObject(source.name()));
+      copyNames.put(source.name(), name);
+    }
+    return copier.relocateSnapshots(handles, copyNames);
   }
 
   @Override

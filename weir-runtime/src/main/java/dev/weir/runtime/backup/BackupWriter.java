@@ -5,7 +5,6 @@ import static dev.weir.runtime.control.RequestException.createRefusal;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -181,17 +180,10 @@ public final class BackupWriter implements AutoCloseable {
         && repeated.fingerprintsBySource().equals(fingerprintsBySource)
         && latestNames.containsAll(copyNames.values())) return;
     String uniqueId = scheduler.createUniqueId();
-    Map<StateHandle, StateHandle> copiedHandles = storeRoots(uniqueId);
-    List<OperatorSnapshot> operators =
-        manifest.operators().stream()
-            .map(
-                operator ->
-                    operator.withHandles(
-                        operator.handles().stream()
-                            .map(handle -> copiedHandles.getOrDefault(handle, handle))
-                            .toList()))
-            .toList();
-    CheckpointManifest copy = manifest.withState(manifest.sources(), operators);
+    CheckpointManifest copy =
+        manifest
+            .withState(manifest.sources(), manifest.operators())
+            .withHandles(storeRoots(uniqueId));
     String manifestObject =
         storeObject("manifest-" + uniqueId, CheckpointManifest.FORMAT.encodeDocument(copy));
     CheckpointManifest stored =

@@ -197,6 +197,29 @@ public record CheckpointManifest(
     return operators.stream().flatMap(operator -> operator.handles().stream());
   }
 
+  /** Replaces each handle that is a key of {@code replacements}. */
+  public CheckpointManifest withHandles(Map<StateHandle, StateHandle> replacements) {
+    return new CheckpointManifest(
+        jobId,
+        checkpoint,
+        checkpointId,
+        shape,
+        sources,
+        operators.stream()
+            .map(
+                operator ->
+                    operator.withHandles(
+                        operator.handles().stream()
+                            .map(handle -> replacements.getOrDefault(handle, handle))
+                            .toList()))
+            .toList(),
+        output,
+        replacedSources,
+        backlog,
+        predecessors,
+        erasure);
+  }
+
   public CheckpointRef createRef(String manifestObject, long triggerEpochMillis) {
     return new CheckpointRef(checkpoint, checkpointId, manifestObject, triggerEpochMillis);
   }

@@ -17,6 +17,7 @@ import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.collection.TableCheck;
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.state.storage.ObjectInfo;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -216,6 +217,10 @@ public sealed interface Command {
       implements StoreCommand {}
 
   record CopyTables(String requestId, TableCopy copy) implements StoreCommand {}
+
+  /** Copies each of {@code sources} to a new full name that starts with its target prefix. */
+  record CopyObjects(String requestId, List<ObjectInfo> sources, List<String> targetPrefixes)
+      implements StoreCommand {}
 
   /** A command that only the attempt with exactly this epoch obeys. */
   sealed interface AttemptCommand extends Command {

@@ -86,7 +86,8 @@ public sealed interface Report {
 
   /**
    * Accepts a {@link Command.Prepare}. The new version cannot publish the staged rows of {@code
-   * changedSinks}.
+   * changedSinks}. If the origin is not shared, {@code restorePoint} still has the origin's
+   * handles.
    */
   record Prepared(String requestId, CheckpointRef restorePoint, List<String> changedSinks)
       implements Report {}
@@ -120,6 +121,8 @@ public sealed interface Report {
       implements StoreReport {}
 
   record TablesCopied(String requestId, TableCopy.Result result) implements StoreReport {}
+
+  record ObjectsCopied(String requestId, List<String> copyNames) implements StoreReport {}
 
   record StoreRequestFailed(String requestId, String message, boolean isOutage)
       implements StoreReport {}

@@ -8,7 +8,6 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.JobSpec;
-import dev.weir.runtime.checkpoint.OperatorSnapshot;
 import dev.weir.runtime.checkpoint.RecordJson;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StartPoint;
@@ -32,7 +31,6 @@ import dev.weir.runtime.restore.RestorePlan;
 import dev.weir.runtime.restore.RestorePlanner;
 import dev.weir.runtime.restore.RestoreSpec;
 import dev.weir.runtime.restore.RestoreSpec.SourceStart;
-import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotCopier;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
@@ -85,7 +83,6 @@ final class JobPreparer {
   private final @Nullable CheckpointManifest saved;
 
   private final StartPositions startPositions;
-  private final List<ObjectInfo> originObjects = new ArrayList<>();
 
   private final JobCatalog.LoadedJob job;
   private List<String> changedSinks = List.of();
@@ -246,20 +243,13 @@ final class JobPreparer {
                 .withShardCounts(shardCounts)
                 .withOutput(plan.shape().getOutput().withBindings(bindings)),
             plan.sources(),
-            origin == null ? plan.operators() : copyState(plan.operators(), origin),
+            plan.operators(),
             List.of(),
             startPositions.listReplacedSources());
     MessageCodec.checkPart("The job", manifest.shape());
-    String name =
-        objects.uploadObject(
-            new UploadNames(createName(checkpoint, "manifest")),
-            CheckpointManifest.FORMAT.encodeDocument(manifest));
-    if (origin != null)
-      new VerificationMarks(objects, platform.scheduler())
-          .inheritMark(origin, originObjects, manifest, name);
-    return manifest.createRef(
-        name,
-        savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
+    if (origin == null) return storeManifest(manifest, "manifest");
+    // A plan has the handles of its origin, so it must not pass as one of the job's manifests.
+    return origin.isShared() ? storeSharedState(manifest, origin) : storeManifest(manifest, "plan");
   }
 
   /** Returns {@link #saved} with a shape of the current format. */
@@ -497,9 +487,10 @@ final class JobPreparer {
         kind + "-" + command.requestId());
   }
 
-  /** Copies a savepoint's roots, and also its tables unless their job keeps them for this one. */
-  private List<OperatorSnapshot> copyState(List<OperatorSnapshot> operators, StartPoint origin)
+  /** Copies the roots of a savepoint whose job keeps its tables for this one. */
+  private CheckpointRef storeSharedState(CheckpointManifest plan, StartPoint origin)
       throws IOException {
+    List<ObjectInfo> originObjects = new ArrayList<>();
     SnapshotCopier copier =
         new SnapshotCopier(
             platform.objects(),
@@ -507,13 +498,21 @@ final class JobPreparer {
             JobRecord.getPrefix(command.job().id()),
             createName(origin.getCheckpoint(), "copy") + "-",
             originObjects::addAll);
-    List<StateHandle> handles =
-        operators.stream().flatMap(operator -> operator.handles().stream()).toList();
-    Map<StateHandle, StateHandle> copies =
-        origin.isShared() ? copier.shareSnapshots(handles) : copier.copySnapshots(handles);
-    return operators.stream()
-        .map(
-            operator -> operator.withHandles(operator.handles().stream().map(copies::get).toList()))
-        .toList();
+    CheckpointManifest manifest =
+        plan.withHandles(copier.shareSnapshots(plan.streamHandles().toList()));
+    CheckpointRef ref = storeManifest(manifest, "manifest");
+    new VerificationMarks(objects, platform.scheduler())
+        .inheritMark(origin, originObjects, manifest, ref.manifestObject());
+    return ref;
+  }
+
+  private CheckpointRef storeManifest(CheckpointManifest manifest, String kind) throws IOException {
+    String name =
+        objects.uploadObject(
+            new UploadNames(createName(manifest.checkpoint(), kind)),
+            CheckpointManifest.FORMAT.encodeDocument(manifest));
+    return manifest.createRef(
+        name,
+        savedRef == null ? platform.scheduler().getEpochMillis() : savedRef.triggerEpochMillis());
   }
 }

@@ -6,8 +6,11 @@ import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectStore;
+import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.util.stream.IntStream;
 
 /** Runs the leader's requests on the snapshot store, and answers each one. */
 record StoreCommands(WorkerContext context) {
@@ -24,6 +27,7 @@ record StoreCommands(WorkerContext context) {
                         new Report.StoreRequestFailed(
                             command.requestId(),
                             (command instanceof Command.CheckTables
+                                        || command instanceof Command.CopyObjects
                                     ? "Cannot use the snapshot store: "
                                     : "Cannot take the backup: ")
                                 + thrown.getMessage(),
@@ -42,6 +46,19 @@ record StoreCommands(WorkerContext context) {
                   scheduler.getReadAheadExecutor()));
       case Command.CopyTables(var requestId, var copy) ->
           new Report.TablesCopied(requestId, copy.copyTables(objects, scheduler));
+      case Command.CopyObjects(var requestId, var sources, var targetPrefixes) -> {
+        String suffix = "-" + scheduler.createUniqueId();
+        yield new Report.ObjectsCopied(
+            requestId,
+            objects.copyObjects(
+                IntStream.range(0, sources.size())
+                    .mapToObj(
+                        index ->
+                            new ObjectCopy(
+                                sources.get(index),
+                                new UploadNames(targetPrefixes.get(index) + suffix)))
+                    .toList()));
+      }
       case Command.PrepareBackup prepare -> {
         try (JobCatalog.Lease lease = new JobCatalog.Lease()) {
           JobCatalog catalog = context.catalog().withRetries(scheduler).withLease(lease);

@@ -3,7 +3,6 @@ package dev.weir.state.snapshot;
 import dev.weir.state.SnapshotBundle;
 import dev.weir.state.SnapshotPart;
 import dev.weir.state.StateHandle;
-import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectNotFoundException;
@@ -15,8 +14,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +25,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Gives the snapshots of one job to another. The roots are written anew. Their tables are shared,
- * or copied by the store.
+ * or copied by the caller.
  *
  * @param sourcePrefix the prefix of the job that has the snapshots
  * @param targetPrefix the prefix of the job that gets them
@@ -46,53 +43,81 @@ public record SnapshotCopier(
     this(store, sourcePrefix, targetPrefix, namePrefix, _ -> {});
   }
 
-  private interface TableTransfer {
-    /** Returns the name by which the target job references each of {@code sources}. */
-    List<String> transferObjects(List<ObjectInfo> sources) throws IOException;
-  }
-
-  /** Returns the copy of each handle. Blocks. */
-  public Map<StateHandle, StateHandle> copySnapshots(List<StateHandle> handles) throws IOException {
-    return transferSnapshots(handles, this::copyObjects);
+  /** Returns the objects that hold the tables of {@code handles}, with their full names. Blocks. */
+  public List<ObjectInfo> listTableObjects(List<StateHandle> handles) throws IOException {
+    SortedSet<String> sourceNames = new TreeSet<>();
+    for (StateHandle handle : listStoredHandles(handles))
+      RunSet.listTables(loadRoot(handle).runs())
+          .forEach(table -> sourceNames.add(resolveName(table.getObjectName())));
+    return findObjects(sourceNames);
   }
 
   /**
-   * Like {@link #copySnapshots}, but the results reference the source job's tables. That job must
-   * keep the snapshots for as long as the target job references a shared name.
+   * Returns the target job's version of each handle. Blocks.
+   *
+   * @param copyNames the target job's name for each full name from {@link #listTableObjects}
+   */
+  public Map<StateHandle, StateHandle> relocateSnapshots(
+      List<StateHandle> handles, Map<String, String> copyNames) throws IOException {
+    return storeRoots(
+        handles, createParts(handles, name -> Objects.requireNonNull(copyNames.get(name), name)));
+  }
+
+  /**
+   * Like {@link #relocateSnapshots}, but the results reference the source job's tables. That job
+   * must keep the snapshots for as long as the target job references a shared name.
    */
   public Map<StateHandle, StateHandle> shareSnapshots(List<StateHandle> handles)
       throws IOException {
-    return transferSnapshots(
-        handles,
-        sources ->
-            sources.stream().map(source -> ObjectNames.createSharedName(source.name())).toList());
+    SortedSet<String> sourceNames = new TreeSet<>();
+    List<SnapshotPart> parts =
+        createParts(
+            handles,
+            name -> {
+              sourceNames.add(name);
+              return ObjectNames.createSharedName(name);
+            });
+    var _ = findObjects(sourceNames);
+    return storeRoots(handles, parts);
   }
 
-  private Map<StateHandle, StateHandle> transferSnapshots(
-      List<StateHandle> handles, TableTransfer transfer) throws IOException {
-    Map<StateHandle, StateHandle> copies = new HashMap<>();
-    Map<StateHandle, SnapshotRoot> roots = new LinkedHashMap<>();
-    SortedSet<String> sourceNames = new TreeSet<>();
-    for (StateHandle handle : handles) {
-      if (handle.rootObject() == null) {
-        copies.put(handle, handle);
-        continue;
-      }
-      SnapshotRoot root = SnapshotRoot.loadRoot(store.withPrefix(sourcePrefix), handle);
-      roots.put(handle, root);
-      RunSet.listTables(root.runs()).forEach(table -> sourceNames.add(table.getObjectName()));
-    }
-    Iterator<String> newNames = transfer.transferObjects(findObjects(sourceNames)).iterator();
-    Map<String, String> targetNames = new HashMap<>();
-    sourceNames.forEach(name -> targetNames.put(name, newNames.next()));
+  private static List<StateHandle> listStoredHandles(List<StateHandle> handles) {
+    return handles.stream().filter(handle -> handle.rootObject() != null).distinct().toList();
+  }
+
+  private SnapshotRoot loadRoot(StateHandle handle) throws IOException {
+    return SnapshotRoot.loadRoot(store.withPrefix(sourcePrefix), handle);
+  }
+
+  private String resolveName(String sourceName) {
+    return ObjectNames.resolveName(sourcePrefix, sourceName);
+  }
+
+  /** {@code nameMapper} gets the full name of each table's object. */
+  private List<SnapshotPart> createParts(
+      List<StateHandle> handles, UnaryOperator<String> nameMapper) throws IOException {
     List<SnapshotPart> parts = new ArrayList<>();
-    roots.forEach((handle, root) -> parts.add(createPart(handle, root, targetNames)));
+    for (StateHandle handle : listStoredHandles(handles))
+      parts.add(
+          relocateRoot(
+              handle,
+              loadRoot(handle),
+              location ->
+                  new TableLocation(
+                      nameMapper.apply(resolveName(location.objectName())), location.offset())));
+    return parts;
+  }
+
+  private Map<StateHandle, StateHandle> storeRoots(
+      List<StateHandle> handles, List<SnapshotPart> parts) throws IOException {
     List<StateHandle> storedHandles = new ArrayList<>();
     for (SnapshotBundle bundle : SnapshotBundle.groupParts(parts)) {
       UploadNames names = new UploadNames(namePrefix + "roots" + storedHandles.size());
       storedHandles.addAll(bundle.uploadBundle(store.withPrefix(targetPrefix), names));
     }
-    roots.keySet().forEach(handle -> copies.put(handle, storedHandles.removeFirst()));
+    Map<StateHandle, StateHandle> copies = new HashMap<>();
+    handles.forEach(handle -> copies.put(handle, handle));
+    listStoredHandles(handles).forEach(handle -> copies.put(handle, storedHandles.removeFirst()));
     return copies;
   }
 
@@ -101,8 +126,7 @@ public record SnapshotCopier(
     Set<String> listedPrefixes = new HashSet<>();
     Map<String, ObjectInfo> objectsByName = new HashMap<>();
     List<ObjectInfo> objects = new ArrayList<>();
-    for (String sourceName : sourceNames) {
-      String name = ObjectNames.resolveName(sourcePrefix, sourceName);
+    for (String name : sourceNames) {
       String prefix = name.substring(0, name.lastIndexOf('/') + 1);
       if (listedPrefixes.add(prefix)) {
         List<ObjectInfo> listing = store.listObjects(prefix);
@@ -114,27 +138,6 @@ public record SnapshotCopier(
       objects.add(object);
     }
     return objects;
-  }
-
-  private List<String> copyObjects(List<ObjectInfo> sources) throws IOException {
-    List<ObjectCopy> copies = new ArrayList<>();
-    for (ObjectInfo source : sources) {
-      copies.add(
-          new ObjectCopy(source, new UploadNames(targetPrefix + namePrefix + copies.size())));
-    }
-    return store.copyObjects(copies).stream()
-        .map(name -> name.substring(targetPrefix.length()))
-        .toList();
-  }
-
-  private static SnapshotPart createPart(
-      StateHandle handle, SnapshotRoot root, Map<String, String> targetNames) {
-    return relocateRoot(
-        handle,
-        root,
-        location ->
-            new TableLocation(
-                Objects.requireNonNull(targetNames.get(location.objectName())), location.offset()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.testkit.simulation;
 
+import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNotFoundException;
 import dev.weir.state.storage.ObjectStore;
@@ -41,6 +42,12 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   public byte[] getRange(String name, long offset, int length) throws IOException {
     service.delayRead();
     return readBytes(name, () -> content.getRange(name, offset, length));
+  }
+
+  @Override
+  public List<String> copyObjects(List<ObjectCopy> copies) throws IOException {
+    for (ObjectCopy _ : copies) service.delayRead();
+    return ObjectStore.super.copyObjects(copies);
   }
 
   private byte[] readBytes(String name, RemoteService.Effect<byte[]> read) throws IOException {

@@ -191,9 +191,10 @@ final class JobDeletionTest {
           run.sendRequest(control -> control.cancelJob("child").thenApply(_ -> true));
           String id = run.readRecord("child").id();
 
+          assertThat(listObjects(id)).noneMatch(name -> name.contains("-copy-"));
           assertThat(
                   run.loop.waitUntil(
-                      () -> listObjects(id).stream().anyMatch(name -> name.contains("manifest")),
+                      () -> listObjects(id).stream().anyMatch(name -> name.contains("-copy-")),
                       DELAY))
               .isTrue();
           run.sleepFor(DELAY.multipliedBy(2));

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,10 @@ public final class Preparation {
 
   private @Nullable Failure failure;
   private List<String> changedSinks = List.of();
-  private boolean isVerifying;
+
+  /** Describes the progress, once an accepted target waits for the copy of its origin. */
+  private @Nullable Supplier<String> copyStep;
+
   private int requestCount;
   private long nextRequestNanos;
   private @Nullable CheckpointManifest trialManifest;
@@ -72,7 +76,7 @@ public final class Preparation {
    */
   void ensureSent(@Nullable CheckpointManifest trialManifest) {
     this.trialManifest = trialManifest;
-    if (isVerifying) return;
+    if (copyStep != null) return;
     if (requestIdsByWorker.isEmpty()
         || controller.getContext().leader().getNanos() - nextRequestNanos >= 0) sendRequest();
   }
@@ -82,39 +86,51 @@ public final class Preparation {
     changedSinks = report.changedSinks();
     StartPoint startPoint = target.startPoint();
     if (startPoint == null || startPoint.isShared()) result.complete(report.restorePoint());
-    else verifyCopy(report.restorePoint());
+    else copyOrigin(startPoint, report.restorePoint());
+  }
+
+  private void copyOrigin(StartPoint origin, CheckpointRef plan) {
+    requestIdsByWorker.clear();
+    OriginCopy copy =
+        new OriginCopy(
+            controller.getContext(), origin, plan, createRequests(StoreRequests.Priority.BULK));
+    copyStep = copy::describeProgress;
+    var _ =
+        copy.copyState()
+            .thenCompose(this::verifyCopy)
+            .whenComplete(
+                (restorePoint, thrown) -> {
+                  if (thrown == null) result.complete(restorePoint);
+                  else
+                    result.completeExceptionally(
+                        Objects.requireNonNullElse(thrown.getCause(), thrown));
+                });
   }
 
   /** A store copies damage too, and the origin may be deleted as soon as the job is accepted. */
-  private void verifyCopy(CheckpointRef restorePoint) {
-    isVerifying = true;
-    requestIdsByWorker.clear();
+  private CompletableFuture<CheckpointRef> verifyCopy(CheckpointRef restorePoint) {
+    copyStep = () -> "The job waits until the copy of its state is verified.";
+    return controller
+        .getVerifier()
+        .verifyRestorePoint(restorePoint, createRequests(StoreRequests.Priority.FOREGROUND))
+        .thenApply(
+            losses -> {
+              if (losses.isEmpty()) return restorePoint;
+              throw RequestException.createRefusal(
+                  "The copy of the saved state is damaged: %s. Repeat the command. If it fails again, start from another backup, checkpoint or import."
+                      .formatted(losses.iterator().next()));
+            });
+  }
+
+  /** The requests end with the preparation. */
+  private StoreRequests.Group createRequests(StoreRequests.Priority priority) {
     StoreRequests.Group requests =
-        controller
-            .getContext()
-            .leader()
-            .storeRequests()
-            .createGroup(StoreRequests.Priority.FOREGROUND);
+        controller.getContext().leader().storeRequests().createGroup(priority);
     var _ =
         result.whenComplete(
             (_, _) ->
                 requests.failRequests(RequestException.createRefusal("The submission has ended")));
-    var _ =
-        controller
-            .getVerifier()
-            .verifyRestorePoint(restorePoint, requests)
-            .whenComplete(
-                (losses, thrown) -> {
-                  if (thrown != null)
-                    result.completeExceptionally(
-                        Objects.requireNonNullElse(thrown.getCause(), thrown));
-                  else if (losses.isEmpty()) result.complete(restorePoint);
-                  else
-                    result.completeExceptionally(
-                        RequestException.createRefusal(
-                            "The copy of the saved state is damaged: %s. Repeat the command. If it fails again, start from another backup, checkpoint or import."
-                                .formatted(losses.iterator().next())));
-                });
+    return requests;
   }
 
   /** Returns the sinks whose staged rows the accepted target cannot publish. */
@@ -144,7 +160,7 @@ public final class Preparation {
     return requestIdsByWorker.isEmpty();
   }
 
-  /** A preparation with an origin copies a savepoint, which is too expensive to hedge early. */
+  /** A preparation with an origin may copy all roots, which is too expensive to hedge early. */
   private Duration computeHedgeDelay() {
     return (target.startPoint() == null ? FIRST_HEDGE_DELAY : ANSWER_TIMEOUT)
         .multipliedBy(1L << Math.min(requestIdsByWorker.size(), 10));
@@ -190,7 +206,7 @@ public final class Preparation {
   }
 
   String describeWait() {
-    if (isVerifying) return "The job waits until the copy of its state is verified.";
+    if (copyStep != null) return copyStep.get();
     return requestIdsByWorker.isEmpty()
         ? "The job waits for a worker that checks its state, input and output."
         : "Worker %s is checking the job's state, input and output."

@@ -1,0 +1,17 @@
+# One worker copied an import or a backup, and nothing could stop it
+
+**Found by** the developers, in the run at production shape (K37, K38).
+
+**How it showed.** A submission from an import of 1.3 TB kept one worker copying for hours. Every few minutes a further worker began the same copy, and `weir cancel` stopped none. `weir restore` took the same path.
+
+**Cause.** The copy was a part of the preparation, which is one blocking call on one worker, and is hedged when it takes long.
+
+**Fix.** The preparation only checks, and stores a plan. The leader (`OriginCopy`) then gives the objects to all workers in parts of at most 128 MiB, through the queue that backups use, and writes the roots and the manifest.
+A cancel empties that queue. A copy's name has the submission's generation and a digest of its source, so the next leader keeps what was copied.
+
+**Considered.** A manifest that shares the origin's tables could have been the plan. A start from the job's id could then have chosen it after the import was deleted, so the plan has a name that is no manifest's.
+Keeping the copies for the next submission would break the invariant of `SubmissionLeftovers`, which may be deleting them.
+
+**Cost.** The leader reads each root twice, and holds the names of all objects, as for a backup. A submission that an outage of the store has ended copies everything again. Not measured at terabytes.
+
+**Test.** `OriginCopyTest`. `JobDeletionTest.deletesStateThatWasCopiedForACancelledSubmission` waited for the manifest that a worker wrote after the cancel. None is written now, so it waits for a late copy.
