@@ -8,6 +8,8 @@
 
 **Fix.** A file that is not UTF-8 is refused. So is a value with `#` after a space, or within quotes, because formats differ on both. A no-break space is a space.
 
-**Cost.** Such a value must be given on the command line.
+An independent test of the operator's tools then found that `Berlin ; note`, `Berlin# note`, `Berlin // note`, `"Berlin";` and typographic quotes still passed (`settings-comment-joins-value`). Any comment mark beside a space is now refused, and so are an opening quote, a second `=`, and an invisible character at an end.
+
+**Cost.** Such a value must be given on the command line. `Berlin#note`, without any space, is a value.
 
 **Test.** `SettingsFileTest.refusesValueThatHasAnotherReading`.

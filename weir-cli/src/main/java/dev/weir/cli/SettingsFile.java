@@ -26,8 +26,14 @@ final class SettingsFile {
 
   private static final Pattern LINE_PATTERN = Pattern.compile("([A-Za-z][\\w.-]*)\\h*=\\h*+(.*)");
 
-  /** Other formats would take a part of such a value for a comment, or its quotes for syntax. */
-  private static final Pattern AMBIGUOUS_VALUE = Pattern.compile("(.*\\h)?#.*|([\"']).*\\2");
+  /** What other formats take for a comment or for syntax, and invisible characters at an end. */
+  private static final Pattern AMBIGUOUS_TEXT =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(^|\\h)[#;]|[#;](\\h|$)|\\h//|//\\h",
+              "(^|=\\h?)[\"'\\p{Pi}\\p{Pf}\\u201A\\u201E]|^=",
+              "^\\p{Cf}|\\p{Cf}$"));
 
   private SettingsFile() {}
 
@@ -57,9 +63,9 @@ final class SettingsFile {
             "Line %d of %s is invalid: expected NAME = VALUE, where NAME is a flag without its dashes"
                 .formatted(index + 1, files.getFirst()));
       }
-      if (AMBIGUOUS_VALUE.matcher(matcher.group(2)).matches()) {
+      if (AMBIGUOUS_TEXT.matcher(matcher.group(2)).find()) {
         throw new ConfigurationException(
-            "Line %d of %s has a comment after its name, or quotes around its value. Give a comment its own line, and remove the quotes; if they belong to the value, pass --%s on the command line."
+            "Line %d of %s has a comment, quotes, a second = or an invisible character beside its value. Give a comment its own line that starts with #, and remove the rest; if it belongs to the value, pass --%s on the command line."
                 .formatted(index + 1, files.getFirst(), matcher.group(1)));
       }
       if (!givenNames.contains(JobFlags.resolveName(matcher.group(1), matcher.group(2))))

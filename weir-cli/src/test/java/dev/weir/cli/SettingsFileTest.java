@@ -46,7 +46,20 @@ class SettingsFileTest {
   @Test
   void refusesValueThatHasAnotherReading() throws IOException {
     Path file = directory.resolve("a");
-    for (String value : List.of("Berlin  # the pilot", "# none", "\"Berlin\"", "'Berlin'")) {
+    for (String value :
+        List.of(
+            "Berlin  # the pilot",
+            "# none",
+            "\"Berlin\"",
+            "'Berlin'",
+            "Berlin ; note",
+            "Berlin# note",
+            "Berlin // note",
+            "\"Berlin\";",
+            "\u201cBerlin\u201d",
+            "orders=\"sub\"",
+            "= Berlin",
+            "Berlin\u200b")) {
       Files.writeString(file, "city = " + value);
       assertThatThrownBy(() -> SettingsFile.expandArguments(List.of("--settings=" + file)))
           .hasMessageContaining("pass --city on the command line");
