@@ -10,6 +10,6 @@
 
 A later independent test of this fix found three more omissions: the fork of a deleted fork, a job that was restored from a backup, and a backup with another name. Each job now records its ancestors (`JobRecord.Origin`), and the leader finds the job's other names in each given store, or warns that a store is missing. That test also found that a job's own function `NAME-distinct` was taken for a distinct count; the key's schema now decides.
 
-**Cost.** A store is listed whole if the job has used a name or store that is not known yet. A job that was imported from an export has no recorded ancestor.
+**Cost.** A store is listed whole if the job has used a name or store that is not known yet. An import of an export has one more object (`ExportMarkers`), which gives its jobs their ancestor. One that an earlier release built has none, and nothing else names its source.
 
 **Test.** `CompleteErasureTest.listsTheForksOfForksAndASavepointInProgress`, `ErasureCopiesTest`.

@@ -7,13 +7,13 @@ import dev.weir.cli.testing.ProcessTest;
 import dev.weir.cli.testing.Weir;
 import org.junit.jupiter.api.Test;
 
-/** An erasure names the backups of any name, and the jobs that were restored from them. */
+/** An erasure names the backups of any name, and the jobs that were restored or imported. */
 class ErasureCopiesTest extends ProcessTest {
   private static final String ERASURE =
       "state erase counting --cluster cluster --function counter --key 1 --allow-earlier-input";
 
   @Test
-  void listsANamedBackupAndItsRestoredJob() throws Exception {
+  void listsANamedBackupAndTheJobsFromCopies() throws Exception {
     weir.runCommand("cluster start --directory cluster --workers 1");
     weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
     Weir.waitUntil(
@@ -21,10 +21,15 @@ class ErasureCopiesTest extends ProcessTest {
         checkpoint -> checkpoint > 0);
     weir.runCommand("backup counting --cluster cluster --to cluster/snapshots --name monthly");
     weir.runCommand("restore monthly --cluster cluster --name copy --output copy");
+    weir.runCommand("state export counting --cluster cluster --output export");
+    String job = "counting --jar counting.jar --output imported";
+    weir.runCommand(
+        "state import " + job + " --snapshots cluster/snapshots --name edited --export export");
+    weir.runCommand("submit " + job + " --cluster cluster --name imported --from-import edited");
 
     assertThat(weir.readJson(ERASURE).get("warnings")).hasSize(1);
     JsonNode result = weir.readJson(ERASURE + " --backups cluster/snapshots");
     assertThat(result.get("backups").findValuesAsText("name")).containsExactly("monthly");
-    assertThat(result.get("sharing_jobs").toString()).isEqualTo("[\"copy\"]");
+    assertThat(result.get("sharing_jobs").toString()).isEqualTo("[\"copy\",\"imported\"]");
   }
 }

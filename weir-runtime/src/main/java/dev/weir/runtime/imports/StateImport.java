@@ -314,6 +314,10 @@ public final class StateImport {
                       .toList()));
     if (findManifest(checkpointId).isPresent()) return;
     announceManifest(checkpointId);
+    if (!plan.template().jobId().isEmpty())
+      new ExportMarkers(objects)
+          .storeMarker(
+              new JobRecord.Ancestor(plan.template().jobId(), plan.template().checkpoint()));
     CheckpointManifest manifest =
         new CheckpointManifest(
             origin.jobName(),

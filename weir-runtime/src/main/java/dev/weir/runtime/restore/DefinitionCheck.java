@@ -88,9 +88,14 @@ public final class DefinitionCheck {
   /**
    * Refuses {@code job} if the location of an input lacks an option that it has had, such as its
    * format. {@code previousFlags} are empty for a job that starts from a savepoint or an import.
+   * {@code originFlags} are those of each definition that may have taken that savepoint.
    */
   public static void checkOmittedInputOptions(
-      JobShape current, Map<String, String> previousFlags, JobVersion job, DroppedNames dropped) {
+      JobShape current,
+      Map<String, String> previousFlags,
+      List<Map<String, String>> originFlags,
+      JobVersion job,
+      DroppedNames dropped) {
     Map<String, String> savedTexts = Objects.requireNonNullElse(current.parameterTexts(), Map.of());
     job.arguments()
         .findValues("")
@@ -102,6 +107,8 @@ public final class DefinitionCheck {
               Set<String> names = new TreeSet<>(listOptionNames("?" + savedTexts.get(key)));
               String savedNames = savedTexts.get(JobArguments.INPUT_OPTION_NAMES_PREFIX + flag);
               if (savedNames != null) names.addAll(List.of(savedNames.split(",", -1)));
+              originFlags.forEach(
+                  flags -> names.addAll(listOptionNames(flags.getOrDefault(flag, ""))));
               // A job from a savepoint runs beside the other, so it must not share its group.
               names.remove("group");
               names.addAll(listOptionNames(previousFlags.getOrDefault(flag, "")));

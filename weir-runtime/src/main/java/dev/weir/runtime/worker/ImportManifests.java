@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the <em>template</em> of an import: its manifest without state, which {@link JobPreparer}
- * fits a new job to. A table has no partitions in it, so the job reads it from its start.
+ * fits a new job to. A table has no partitions in it, so the job reads it from its start. Its job
+ * id and checkpoint are those of an export; otherwise the id is empty.
  */
 public final class ImportManifests {
   private ImportManifests() {}
@@ -50,7 +51,7 @@ public final class ImportManifests {
         listFunctions(plan).stream()
             .map(node -> new OperatorSnapshot(node.name(), watermark, List.of()))
             .toList();
-    return createManifest(plan, describeShape(version, null), streams, operators);
+    return createManifest(plan, describeShape(version, null), streams, operators, null);
   }
 
   /**
@@ -78,7 +79,8 @@ public final class ImportManifests {
                 .formatted(operator.name()));
     }
     DefinitionCheck.checkOmittedParameters(exported.shape(), null, version, dropped);
-    DefinitionCheck.checkOmittedInputOptions(exported.shape(), Map.of(), version, dropped);
+    DefinitionCheck.checkOmittedInputOptions(
+        exported.shape(), Map.of(), List.of(), version, dropped);
     // The template keeps all exported sources, and the submission checks them and the output.
     List<String> deferredNames = new ArrayList<>();
     exported.sources().forEach(source -> deferredNames.add(source.name()));
@@ -101,7 +103,7 @@ public final class ImportManifests {
             Map.of()));
     List<SourceSnapshot> streams =
         exported.sources().stream().filter(source -> !source.isTable()).toList();
-    return createManifest(plan, shape, streams, operators);
+    return createManifest(plan, shape, streams, operators, exported);
   }
 
   /**
@@ -133,14 +135,15 @@ public final class ImportManifests {
       ExecutionPlan plan,
       JobShape shape,
       List<SourceSnapshot> streams,
-      List<OperatorSnapshot> operators) {
+      List<OperatorSnapshot> operators,
+      @Nullable CheckpointManifest exported) {
     Stream<SourceSnapshot> tables =
         plan.listSources().stream()
             .filter(SourceNode::isTable)
             .map(node -> new SourceSnapshot(node.name(), List.of(), /* isTable= */ true));
     return new CheckpointManifest(
-        /* jobId= */ "",
-        /* checkpoint= */ 0,
+        exported == null ? "" : exported.jobId(),
+        exported == null ? 0 : exported.checkpoint(),
         /* checkpointId= */ null,
         shape,
         Stream.concat(streams.stream(), tables).toList(),

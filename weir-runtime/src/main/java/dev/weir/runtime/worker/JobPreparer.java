@@ -32,6 +32,7 @@ import dev.weir.runtime.restore.RestorePlanner;
 import dev.weir.runtime.restore.RestoreSpec;
 import dev.weir.runtime.restore.RestoreSpec.SourceStart;
 import dev.weir.state.snapshot.SnapshotCopier;
+import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
@@ -278,13 +279,34 @@ final class JobPreparer {
   }
 
   /** The flags of a backup include the locations of sinks, which a new job does not keep. */
-  private void checkOmittedFlags(Map<String, String> previousFlags) {
+  private void checkOmittedFlags(Map<String, String> previousFlags) throws IOException {
     if (restorePoint == null || isSameDefinition()) return;
     DroppedNames dropped = collectDroppedNames();
     if (command.origin() == null)
       DefinitionCheck.checkOmittedFlags(previousFlags.keySet(), job.getVersion(), dropped);
     DefinitionCheck.checkOmittedInputOptions(
-        restorePoint.shape(), previousFlags, job.getVersion(), dropped);
+        restorePoint.shape(),
+        previousFlags,
+        readOriginFlags(restorePoint.shape()),
+        job.getVersion(),
+        dropped);
+  }
+
+  /** Before version 9, a manifest did not list the options of its inputs. */
+  private List<Map<String, String>> readOriginFlags(JobShape shape) throws IOException {
+    List<Map<String, String>> flags = new ArrayList<>();
+    if (command.origin() == null
+        || shape.jarObject() != null
+        || readPreviousConfiguration() != null) return flags;
+    for (String name : ContentObjects.listNames(savedObjects, JobRecord.DEFINITION_PREFIX)) {
+      try {
+        flags.add(JobRecord.readDefinition(savedObjects, name).flags());
+      } catch (ObjectNotFoundException | CorruptObjectException failure) {
+        // Its job may just have deleted it, and the savepoint's state does not need it.
+        LOG.warn("Cannot read the definition {} of the job's origin", name, failure);
+      }
+    }
+    return flags;
   }
 
   /** Returns the configuration of the job, or that of the backup which it restores. */

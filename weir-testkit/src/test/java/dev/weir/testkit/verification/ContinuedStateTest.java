@@ -41,6 +41,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -175,23 +176,51 @@ final class ContinuedStateTest {
         });
   }
 
+  private Pipeline buildReader(JobArguments arguments) {
+    String location = arguments.getRequiredSetting("input");
+    arguments.saveInputOptions("input", location.contains("format") ? "format=json" : "");
+    var _ = arguments.getString("receipt.format", location.contains("three") ? "b" : "a");
+    if (location.contains("format"))
+      arguments.getString("t.format", location.contains("avro") ? "avro" : "json");
+    String output = arguments.getRequiredSetting("output");
+    Pipeline pipeline = new Pipeline(run.getSink(output));
+    pipeline
+        .readSource("numbers", numbers)
+        .mapRecords(Amount::new)
+        .writeAppends("log", Amount.class);
+    return pipeline;
+  }
+
+  @Test
+  void refusesLocationThatOmitsOptionOfEarlierRelease() {
+    run.runScript(
+        this::buildReader,
+        () -> {
+          run.addPartition(numbers, List.of(7L));
+          run.submitJob(createReader("job", "a://one/t?group=g&units=u", null));
+          SavepointOrigin origin = new SavepointOrigin("job", run.stopJob("job"), false, false);
+          assertThatCode(this::removeOptionNames).doesNotThrowAnyException();
+          assertThatThrownBy(() -> run.submitJob(createReader("copy", "a://one/t", origin)))
+              .hasMessageContaining("options [units]");
+
+          run.submitJob(createReader("copy", "a://one/t?units=u", origin));
+        });
+  }
+
+  private void removeOptionNames() throws IOException {
+    editShapes(
+        shape -> {
+          shape.remove("jarObject");
+          shape
+              .withObjectProperty("parameterTexts")
+              .remove(JobArguments.INPUT_OPTION_NAMES_PREFIX + "input");
+        });
+  }
+
   @Test
   void refusesLocationThatOmitsOptionOfInput() {
     run.runScript(
-        arguments -> {
-          String location = arguments.getRequiredSetting("input");
-          arguments.saveInputOptions("input", location.contains("format") ? "format=json" : "");
-          var _ = arguments.getString("receipt.format", location.contains("three") ? "b" : "a");
-          if (location.contains("format"))
-            arguments.getString("t.format", location.contains("avro") ? "avro" : "json");
-          String output = arguments.getRequiredSetting("output");
-          Pipeline pipeline = new Pipeline(run.getSink(output));
-          pipeline
-              .readSource("numbers", numbers)
-              .mapRecords(Amount::new)
-              .writeAppends("log", Amount.class);
-          return pipeline;
-        },
+        this::buildReader,
         () -> {
           run.addPartition(numbers, List.of(7L));
           run.submitJob(
@@ -262,18 +291,25 @@ final class ContinuedStateTest {
     }
   }
 
-  private void downgradeJob() throws IOException {
+  private void editShapes(Consumer<ObjectNode> edit) throws IOException {
     var store = run.cluster.getStoredObjects();
     for (ObjectInfo object : store.listObjects("")) {
       if (!object.name().contains("manifest")) continue;
       JsonNode json = encodeTree(CheckpointManifest.FORMAT.readDocument(store, object.name()));
-      ((ObjectNode) json.at("/shape")).remove("jarObject");
-      ((ObjectNode) json.at("/shape/operators/sum")).remove("settings");
-      ((ObjectNode) json.at("/shape/operators/sum/states")).remove("history");
+      edit.accept((ObjectNode) json.at("/shape"));
       store.replaceContent(
           object.name(),
           CheckpointManifest.FORMAT.encodeDocument(decodeTree(json, CheckpointManifest.class)));
     }
+  }
+
+  private void downgradeJob() throws IOException {
+    editShapes(
+        shape -> {
+          shape.remove("jarObject");
+          ((ObjectNode) shape.at("/operators/sum")).remove("settings");
+          ((ObjectNode) shape.at("/operators/sum/states")).remove("history");
+        });
     JsonNode json = encodeTree(readRecord());
     ((ObjectNode) json.at("/configuration/settings")).put("jobMemoryBytes", 0);
     var entries = new HashMap<>(run.cluster.getMetadata().createBackup());

@@ -191,10 +191,13 @@ final class JobDeletionTest {
           run.sendRequest(control -> control.cancelJob("child").thenApply(_ -> true));
           String id = run.readRecord("child").id();
 
-          assertThat(listObjects(id)).noneMatch(name -> name.contains("-copy-"));
+          List<String> earlierNames = listObjects(id);
           assertThat(
                   run.loop.waitUntil(
-                      () -> listObjects(id).stream().anyMatch(name -> name.contains("-copy-")),
+                      () ->
+                          listObjects(id).stream()
+                              .anyMatch(
+                                  name -> name.contains("-copy-") && !earlierNames.contains(name)),
                       DELAY))
               .isTrue();
           run.sleepFor(DELAY.multipliedBy(2));

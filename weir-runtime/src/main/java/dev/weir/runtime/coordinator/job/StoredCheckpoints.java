@@ -7,6 +7,7 @@ import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.imports.ExportMarkers;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
@@ -67,11 +68,14 @@ public final class StoredCheckpoints {
     boolean isInputReplaced =
         requested.isInputReplaced() || lacksPositions(store, jobId, manifests.getFirst());
     return new StartPoint(
-        jobId,
-        manifests,
-        isInputReplaced,
-        !isInputReplaced && !requested.isOldOutputIgnored(),
-        isSharedImport(store, jobId));
+            jobId,
+            manifests,
+            isInputReplaced,
+            !isInputReplaced && !requested.isOldOutputIgnored(),
+            isSharedImport(store, jobId))
+        .addAncestors(
+            new ExportMarkers(store.withPrefix(JobRecord.getPrefix(jobId)))
+                .listAncestors().stream());
   }
 
   private static boolean isSharedImport(ObjectStore store, String jobId) throws IOException {
