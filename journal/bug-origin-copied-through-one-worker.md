@@ -14,4 +14,4 @@ Keeping the copies for the next submission would break the invariant of `Submiss
 
 **Cost.** The leader reads each root twice, and holds the names of all objects, as for a backup. A submission that an outage of the store has ended copies everything again. Not measured at terabytes.
 
-**Test.** `OriginCopyTest`. `JobDeletionTest.deletesStateThatWasCopiedForACancelledSubmission` waited for the manifest that a worker wrote after the cancel. None is written now, so it waits for a late copy.
+**Test.** `OriginCopyTest`. `JobDeletionTest.deletesStateThatWasCopiedForACancelledSubmission` waited for the manifest that a worker wrote after the cancel. None is written now, so it waits for a copy that ends after the cancel, which needs a delay of 3 s for its one object.

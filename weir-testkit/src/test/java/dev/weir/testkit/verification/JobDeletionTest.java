@@ -177,7 +177,7 @@ final class JobDeletionTest {
         () -> {
           SavepointOrigin origin = run.storeAsImport("history", run.stopJob());
           run.addSink("child");
-          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(3));
           JobSubmission submission =
               new JobSubmission(
                   "child",
