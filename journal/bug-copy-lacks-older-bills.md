@@ -15,3 +15,6 @@
 **Cost.** One entry of about 20 bytes for each meter and month, for ever. A read of a meter, and the scan of saved keys, look up each of the job's months.
 
 **Test.** `MeterImportTest.publishesImportedBillsOfEveryAge`. `weir verify` now requires every bill of a history, and every bill in a read.
+
+An independent test of the operator's tools then found that most restores on a cluster omitted the notice (`restore-omits-expired-bills-notice`). The command waits while `expired_states` is null, but its JSON reader turned every null map into an empty one.
+That field now stays null, and a command that gives up after 10 s says so. Test: `EarlierResponseTest.keepsExpiredStatesUnknown`.

@@ -25,5 +25,7 @@ public final class ExpiredBills {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+    output.println(
+        "The leader has not read the job's saved state yet. Before you discard an earlier output, check that expired_states is empty in weir status --json.");
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.runtime.control.ClusterStatus;
+import dev.weir.runtime.control.JobStatus;
 import org.junit.jupiter.api.Test;
 
 class EarlierResponseTest {
@@ -16,5 +17,13 @@ class EarlierResponseTest {
     assertThat(status.lostProcesses()).isEmpty();
     assertThat(status.jobs().getFirst().halts()).isEmpty();
     assertThat(status.jobs().getFirst().stages().getFirst().eventCounts()).isEmpty();
+  }
+
+  @Test
+  void keepsExpiredStatesUnknown() {
+    JobStatus status =
+        ApiJson.parseResponse("{\"expired_states\":null}".getBytes(UTF_8), JobStatus.class);
+
+    assertThat(status.expiredStates()).isNull();
   }
 }

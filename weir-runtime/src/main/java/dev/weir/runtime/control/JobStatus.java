@@ -1,5 +1,7 @@
 package dev.weir.runtime.control;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +57,7 @@ public record JobStatus(
     List<HaltStatus> stops,
     @Nullable CapacityStatus capacity,
     String garbageCollectionFailure,
-    @Nullable Map<String, Long> expiredStates) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable Map<String, Long> expiredStates) {
   public JobStatus {
     unconfirmedSavepoints = Objects.requireNonNullElse(unconfirmedSavepoints, List.of());
     sinks = Objects.requireNonNullElse(sinks, List.of());
