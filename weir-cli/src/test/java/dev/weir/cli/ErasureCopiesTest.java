@@ -16,9 +16,7 @@ class ErasureCopiesTest extends ProcessTest {
   void listsANamedBackupAndTheJobsFromCopies() throws Exception {
     weir.runCommand("cluster start --directory cluster --workers 1");
     weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
-    Weir.waitUntil(
-        () -> weir.readJson("status --cluster cluster").at("/jobs/0/published_checkpoint").asLong(),
-        checkpoint -> checkpoint > 0);
+    waitForCheckpoint(1);
     weir.runCommand("backup counting --cluster cluster --to cluster/snapshots --name monthly");
     weir.runCommand("restore monthly --cluster cluster --name copy --output copy");
     weir.runCommand("state export counting --cluster cluster --output export");
@@ -31,5 +29,33 @@ class ErasureCopiesTest extends ProcessTest {
     JsonNode result = weir.readJson(ERASURE + " --backups cluster/snapshots");
     assertThat(result.get("backups").findValuesAsText("name")).containsExactly("monthly");
     assertThat(result.get("sharing_jobs").toString()).isEqualTo("[\"copy\",\"imported\"]");
+  }
+
+  @Test
+  void listsTheLaterBackupsOfARestoredJobsOriginal() throws Exception {
+    weir.runCommand("cluster start --directory cluster --workers 1");
+    weir.runCommand("submit " + COUNTING_JOB + " --cluster cluster");
+    String backup = "backup counting --cluster cluster --to cluster/snapshots";
+    waitForCheckpoint(1);
+    long first = weir.readJson(backup).get("checkpoint").asLong();
+    waitForCheckpoint(first + 25);
+    long last = weir.readJson(backup).get("checkpoint").asLong();
+    weir.runCommand("cancel counting --cluster cluster");
+    weir.runCommand("delete counting --cluster cluster");
+    weir.runCommand(
+        "restore counting --cluster cluster --name copy --output copy --checkpoint-interval 1h --checkpoint "
+            + first);
+
+    String erasure = ERASURE.replace("counting", "copy");
+    assertThat(weir.readJson(erasure).get("warnings").toString()).contains("restored from");
+    JsonNode result = weir.readJson(erasure + " --backups cluster/snapshots");
+    assertThat(result.get("backups").findValuesAsText("checkpoint"))
+        .containsExactly("" + first, "" + last);
+  }
+
+  private void waitForCheckpoint(long minCheckpoint) throws Exception {
+    Weir.waitUntil(
+        () -> weir.readJson("status --cluster cluster").at("/jobs/0/published_checkpoint").asLong(),
+        checkpoint -> checkpoint >= minCheckpoint);
   }
 }

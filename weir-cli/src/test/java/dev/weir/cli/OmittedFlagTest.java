@@ -37,7 +37,7 @@ class OmittedFlagTest extends ProcessTest {
     weir.tryCommand(run + FLAGS + " --drop-saved sink:billing")
         .assertFailure(3, "still has that sink");
 
-    weir.runCommand(run + FLAGS + DECISION);
+    weir.runCommand(run + DECISION);
     assertLastBill();
   }
 
@@ -47,7 +47,7 @@ class OmittedFlagTest extends ProcessTest {
     String submit = "submit meter --cluster cluster --wait";
     assertThat(weir.tryCommand(submit + FIRST_FLAGS).exitCode()).isEqualTo(6);
 
-    weir.runCommand(submit + FLAGS + DECISION);
+    weir.runCommand(submit + DECISION);
     assertLastBill();
 
     weir.runCommand("backup meter --cluster cluster --to cluster/snapshots");

@@ -137,14 +137,12 @@ public final class SubmitCommands {
     @Override
     JobSubmission createSubmission(ApiClient client, Optional<JobJar> jar) throws IOException {
       String jobName = Objects.requireNonNullElse(name, job);
-      JobDefinition definition = options.captureDefinition(job, jar, /* previous= */ null);
       ClusterStatus status = client.getStatus();
       JobDefinition previous =
           JobWatcher.findJob(status, jobName).isPresent()
               ? client.getSubmission(jobName).definition()
               : null;
-      if (previous != null && !options.selectKeptFlags(previous).isEmpty())
-        definition = options.captureDefinition(job, jar, previous);
+      JobDefinition definition = options.captureDefinition(job, jar, previous);
       options.checkUnsetFlags(previous);
       JobSettings settings = options.overrideSettings(getDefaults(status, jobName));
       return options.addDeclarations(

@@ -18,6 +18,7 @@ import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +81,11 @@ public final class RunCommand implements Callable<Integer> {
             ? null
             : SavepointOrigin.forImport(importName, /* isInputReplaced= */ false);
     Optional<JobJar> jar = options.readJar();
-    JobDefinition definition = options.captureDefinition(jobType, jar, /* previous= */ null);
+    // A first command with a wrong flag creates no state. A later one may omit saved flags.
+    JobDefinition definition =
+        Files.exists(new ClusterDirectory(root).getZooKeeperDirectory())
+            ? null
+            : options.captureDefinition(jobType, jar, /* previous= */ null);
     JobSettings defaults = JobOptions.createDefaultSettings(resources.getCoreCount());
     if (options.overrideSettings(defaults).minWorkerCount() > 1) {
       throw new CommandException(
@@ -97,11 +102,11 @@ public final class RunCommand implements Callable<Integer> {
       List<JobStatus> jobs = selectOwnJob(engine.waitUntilLeader().jobs());
       JobSubmission previous =
           jobs.isEmpty() ? null : engine.getControl().getSubmission(jobType).join();
-      if (previous != null) {
-        if (!options.selectKeptFlags(previous.definition()).isEmpty())
-          definition = options.captureDefinition(jobType, jar, previous.definition());
-        if (origin != null && hasStartedFrom(previous, origin)) origin = null;
-      }
+      if (definition == null || previous != null)
+        definition =
+            options.captureDefinition(
+                jobType, jar, previous == null ? null : previous.definition());
+      if (previous != null && origin != null && hasStartedFrom(previous, origin)) origin = null;
       // After a crash, the command of an upgrade still unsets a flag that only the old jar read.
       boolean isRepeatedUpgrade =
           isUpgrade

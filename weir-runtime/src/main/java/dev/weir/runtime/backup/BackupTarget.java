@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 
 /** The store and the name of a {@link BackupSet} that is being written. Its methods block. */
 public record BackupTarget(String location, String name) {
@@ -90,10 +89,19 @@ public record BackupTarget(String location, String name) {
     return ids;
   }
 
-  /** Returns the checkpoints of the complete backups. */
-  public NavigableSet<Long> listCheckpoints() throws IOException {
+  /**
+   * Returns the checkpoints of the complete backups, but for those that the job {@code jobId} has
+   * taken from {@code firstCheckpoint} on. A restored job repeats the numbers of its original.
+   */
+  public List<Long> listCheckpointsExcept(String jobId, long firstCheckpoint) throws IOException {
     try (ObjectStore store = openStore()) {
-      return new BackupSet(store, name).listBackups().navigableKeySet();
+      BackupSet backups = new BackupSet(store, name);
+      List<Long> checkpoints = new ArrayList<>();
+      for (long checkpoint : backups.listBackups().keySet()) {
+        if (checkpoint < firstCheckpoint || !backups.readManifest(checkpoint).jobId().equals(jobId))
+          checkpoints.add(checkpoint);
+      }
+      return checkpoints;
     }
   }
 

@@ -4,6 +4,7 @@ import dev.weir.runtime.backup.BackupTarget;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.ErasureResult;
+import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
@@ -62,7 +63,7 @@ public final class JobErasures {
     Set<ErasureResult.Backup> backups = new LinkedHashSet<>();
     for (BackupTarget target : targets) {
       try {
-        for (long backup : target.listCheckpoints().headSet(checkpoint, false))
+        for (long backup : target.listCheckpointsExcept(record.id(), checkpoint))
           backups.add(new ErasureResult.Backup(target.location(), target.name(), backup));
       } catch (IOException | RuntimeException failure) {
         warnings.add(
@@ -99,19 +100,34 @@ public final class JobErasures {
       unlistedIds.remove(target.computeLocationId());
     }
     for (BackupTarget target : List.copyOf(targets)) {
-      if (unlistedIds.isEmpty()) break;
+      if (unlistedIds.isEmpty() && !lacksOrigin(record, targets)) break;
       try {
         for (BackupTarget sibling : target.listTargetsOfStore()) {
-          if (unlistedIds.remove(sibling.computeId())) targets.add(sibling);
+          if (unlistedIds.remove(sibling.computeId()) || isOrigin(record, sibling))
+            targets.add(sibling);
         }
       } catch (IOException | RuntimeException _) {
         // The ids remain, for the warning below.
       }
     }
+    if (lacksOrigin(record, targets))
+      warnings.add(
+          "The job was restored from a backup that is not listed here. Unless it is deleted, it has the key; pass the snapshot store as --backups.");
     if (!unlistedIds.isEmpty())
       warnings.add(
           "The job has had backups that are not listed here. Unless they are deleted, they have the key; --backups lists those of a store.");
     return targets;
+  }
+
+  private static boolean lacksOrigin(JobRecord record, Set<BackupTarget> targets) {
+    return record.origin() != null
+        && record.origin().jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX)
+        && targets.stream().noneMatch(target -> isOrigin(record, target));
+  }
+
+  private static boolean isOrigin(JobRecord record, BackupTarget target) {
+    return record.origin() != null
+        && record.origin().jobId().equals(SavepointOrigin.BACKUP_ID_PREFIX + target.name());
   }
 
   /** Returns the jobs whose state derives from that of {@code parent} before {@code checkpoint}. */
