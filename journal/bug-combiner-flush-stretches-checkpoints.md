@@ -22,6 +22,13 @@ But 20,000 keys in turn still stretched checkpoints to 10 s, and 287,067 records
 The windowed count over the slow link fell behind with both attempts, and also without either: a median lag of 21 to 24 s, where 6e56040 has 1.3 s.
 With a heap of 1 GiB instead of 512 MiB it keeps up, with and without the third attempt. The likely cause is the [heap limit of the table](bug-window-combiner-ignores-key-size.md), which holds fewer than its 40,000 keys.
 
-**Open.** If one record for each recurring key takes longer than an interval, each design so far either stretches checkpoints or stops merging.
+**Fix.** A table is flushed when its *new* groups exceed the groups that the combiner has emitted in the last two flush periods (`NewGroupLimit`). Back pressure and the time of a consumer in the same task both lower that count.
+A group is new unless a bit set has its hash; the set is cleared after as many groups as the largest table holds. So distinct keys pass in small flushes, and recurring keys merge from their second round on.
+The case's publications were then at most 2 s apart. A job that keeps up flushes in each period, so it reaches the limit only while its rate doubles.
 
-**Test.** The expected failure `files/combiner-flush-stretches-checkpoints`.
+**Cost.** One bit test for each group that is added while the limit is below the table's capacity, and 128 KiB for the largest table. After an idle time, the first round of each key is merged less. The meter job was not timed.
+
+**Open.** If one record for each *recurring* key takes longer than an interval, checkpoints still stretch: to 15 s for 30,000 keys at 1 ms. Each checkpoint must deliver every group that its input touches.
+So a shorter one covers at most one record for each key and merges nothing, and the lag grows without a bound. No design keeps both.
+
+**Tests.** `GroupingOperatorTest`. The expected failure `files/recurring-groups-stretch-checkpoints` shows what is open; the original case was `files/combiner-flush-stretches-checkpoints`.

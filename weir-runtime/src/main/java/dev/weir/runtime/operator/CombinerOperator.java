@@ -39,8 +39,9 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       RecordPosition position,
       Operator<Object> consumer,
       BufferBudget budget,
+      NewGroupLimit newGroupLimit,
       @Nullable RecordSizeSampler<T> sampler) {
-    super(node.name(), position, consumer, budget, BYTES_PER_SLOT);
+    super(node.name(), position, consumer, budget, newGroupLimit, BYTES_PER_SLOT);
     combiner = node.combiner();
     this.sampler = sampler;
     origins = new GroupOrigins(position);
@@ -90,7 +91,7 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       if (accumulated == null) {
         slots[slot] = record;
         origins.addGroup(slot, index);
-        countNewGroup();
+        countNewGroup((int) runHashes[index]);
       } else if (combiner.isFull(accumulated)) {
         slots[slot] = record;
         emitGroup(accumulated, slot);

@@ -4,8 +4,9 @@ import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.spill.BufferBudget;
 
 /**
- * Merges records by group in a bounded hash table, which is flushed when it is full and before each
- * watermark or barrier. Records are merged in runs, so that their cache misses overlap.
+ * Merges records by group in a bounded hash table, which is flushed when it is full, at its {@link
+ * NewGroupLimit}, and before each watermark or barrier. Records are merged in runs, so that their
+ * cache misses overlap.
  */
 public abstract sealed class GroupingOperator<T> implements Operator<T>
     permits CombinerOperator, SummationOperator {
@@ -22,6 +23,7 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   final Operator<Object> consumer;
   private final RecordPosition position;
   private final BufferBudget budget;
+  private final NewGroupLimit newGroupLimit;
   private final int bytesPerSlot;
 
   /** The number of records that are not merged yet. */
@@ -37,7 +39,9 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
       RecordPosition position,
       Operator<Object> consumer,
       BufferBudget budget,
+      NewGroupLimit newGroupLimit,
       int bytesPerSlot) {
+    this.newGroupLimit = newGroupLimit;
     this.budget = budget;
     this.bytesPerSlot = bytesPerSlot;
     budget.registerBuffer();
@@ -62,13 +66,30 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   }
 
   /** May empty or replace the table. */
-  final void countNewGroup() {
-    if (++groupCount <= slotCount / SLOTS_PER_GROUP) return;
+  final void countNewGroup(int hash) {
+    boolean exceedsLimit = newGroupLimit.addGroup(hash);
+    if (++groupCount > slotCount / SLOTS_PER_GROUP) {
+      slotCount = Math.min(slotCount * 4, computeMaxSlotCount());
+      emitTable();
+    } else if (exceedsLimit) {
+      emitTable();
+    }
+  }
+
+  private int computeMaxSlotCount() {
     long fittingCount = Long.highestOneBit(budget.getShareBytes() / bytesPerSlot);
-    slotCount =
-        Math.clamp(fittingCount, INITIAL_SLOT_COUNT, Math.min(slotCount * 4, MAX_SLOT_COUNT));
+    return Math.clamp(fittingCount, INITIAL_SLOT_COUNT, MAX_SLOT_COUNT);
+  }
+
+  private void emitTable() {
+    newGroupLimit.recordEmission(groupCount);
     emitGroups(slotCount);
     groupCount = 0;
+    updateLimit();
+  }
+
+  private void updateLimit() {
+    newGroupLimit.updateLimit(computeMaxSlotCount() / SLOTS_PER_GROUP);
   }
 
   public final void flushGroups() {
@@ -82,12 +103,10 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
     long watermark = position.watermark;
     position.moveTo(RecordPosition.NONE, RecordPosition.NONE, lowestWatermark);
     try {
+      updateLimit();
       mergeRun();
       runLength = 0;
-      if (emitsGroups) {
-        emitGroups(slotCount);
-        groupCount = 0;
-      }
+      if (emitsGroups) emitTable();
     } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }

@@ -29,8 +29,9 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
       SummationNode<T> node,
       RecordPosition position,
       Operator<Object> consumer,
-      BufferBudget budget) {
-    super(node.name(), position, consumer, budget, Integer.BYTES + Long.BYTES);
+      BufferBudget budget,
+      NewGroupLimit newGroupLimit) {
+    super(node.name(), position, consumer, budget, newGroupLimit, Integer.BYTES + Long.BYTES);
     summation = node.summation();
   }
 
@@ -91,7 +92,8 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
 
   private void addValue(long key, long time, long value) {
     int mask = slots.length - 1;
-    int slot = hashGroup(key, time) & mask;
+    int hash = hashGroup(key, time);
+    int slot = hash & mask;
     for (int group; (group = slots[slot]) != 0; slot = (slot + (1 << LINE_BITS) + 1) & mask) {
       if (groups[group] == key && groups[group + 1] == time) {
         if (!canAdd(groups[group + 2], value)) {
@@ -106,7 +108,7 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
     groups[groupsEnd++] = key;
     groups[groupsEnd++] = time;
     groups[groupsEnd++] = value;
-    countNewGroup();
+    countNewGroup(hash);
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.exchange.ShuffleWriter;
 import dev.weir.runtime.operator.CombinerOperator;
 import dev.weir.runtime.operator.GroupingOperator;
+import dev.weir.runtime.operator.NewGroupLimit;
 import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.operator.RecordSizeSampler;
@@ -241,7 +242,8 @@ public final class OperatorChain {
                         node,
                         position,
                         connectConsumers(new Port(nodeIndex, null)),
-                        environment.spills().getBudget());
+                        environment.spills().getBudget(),
+                        createNewGroupLimit());
                 case KeyedNode<?, ?, ?> node -> createShuffleOperator(node, nodeIndex);
                 case OutputNode<?> node -> createOutputOperator(node);
                 case SourceNode<?> node ->
@@ -295,7 +297,18 @@ public final class OperatorChain {
       }
     }
     return new CombinerOperator<>(
-        node, position, connectConsumers(output), environment.spills().getBudget(), sampler);
+        node,
+        position,
+        connectConsumers(output),
+        environment.spills().getBudget(),
+        createNewGroupLimit(),
+        sampler);
+  }
+
+  private NewGroupLimit createNewGroupLimit() {
+    return new NewGroupLimit(
+        environment.platform().scheduler()::getNanos,
+        environment.exchange().getPolicy().getFlushPeriod());
   }
 
   private <K, T> Operator<T> createShuffleOperator(KeyedNode<K, T, ?> node, int nodeIndex) {

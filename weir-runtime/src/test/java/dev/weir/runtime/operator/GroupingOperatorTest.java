@@ -6,11 +6,16 @@ import dev.weir.api.Summation;
 import dev.weir.api.graph.SummationNode;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.spill.BufferBudget;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GroupingOperatorTest {
+  private final RecordPosition position = new RecordPosition();
+  private long nowNanos;
+  private long emittedCount;
+
   private static final class KeySummation implements Summation<Long> {
     @Override
     public long getKey(Long key) {
@@ -35,14 +40,8 @@ class GroupingOperatorTest {
 
   @Test
   void forgetsWatermarkAtFlushOfTableThatHasJustOverflowed() {
-    RecordPosition position = new RecordPosition();
     List<Long> watermarks = new ArrayList<>();
-    SummationOperator<Long> operator =
-        new SummationOperator<>(
-            new SummationNode<>("sum", List.of(), new KeySummation()),
-            position,
-            _ -> watermarks.add(position.watermark),
-            new BufferBudget(1 << 20));
+    SummationOperator<Long> operator = createOperator(_ -> watermarks.add(position.watermark));
     position.moveTo(0, 0, 100);
     for (long index = 1; index < GroupingOperator.RUN_LENGTH; index++)
       operator.processRecord(index % 16);
@@ -55,5 +54,54 @@ class GroupingOperatorTest {
     operator.flushGroups();
 
     assertThat(watermarks).hasSize(18).endsWith(200L);
+  }
+
+  @Test
+  void holdsNoMoreDistinctGroupsThanSlowConsumerProcessesInOneSecond() {
+    SummationOperator<Long> operator = createTimedOperator(Duration.ofMillis(1));
+
+    for (long key = 1; key <= 300_000; key++) {
+      operator.processRecord(key);
+      assertThat(key - emittedCount).isLessThan(1000);
+    }
+  }
+
+  @Test
+  void lowersLimitWhileInputIsIdle() {
+    SummationOperator<Long> operator = createTimedOperator(Duration.ZERO);
+    for (long key = 0; key < 300_000; key++) operator.processRecord(key);
+    operator.flushGroups();
+    nowNanos += Duration.ofHours(1).toNanos();
+
+    for (long key = 300_000; key < 301_000; key++) operator.processRecord(key);
+
+    assertThat(emittedCount).isGreaterThan(300_300);
+  }
+
+  /** The consumer needs 20 s for one record of each key. */
+  @Test
+  void mergesRecurringGroupsBeyondLimit() {
+    SummationOperator<Long> operator = createTimedOperator(Duration.ofMillis(1));
+
+    for (long index = 0; index < 2_000_000; index++) operator.processRecord(index % 20_000);
+
+    assertThat(emittedCount).isLessThan(3 * 20_000);
+  }
+
+  private SummationOperator<Long> createTimedOperator(Duration callTime) {
+    return createOperator(
+        _ -> {
+          emittedCount++;
+          nowNanos += callTime.toNanos();
+        });
+  }
+
+  private SummationOperator<Long> createOperator(Operator<Object> consumer) {
+    return new SummationOperator<>(
+        new SummationNode<>("sum", List.of(), new KeySummation()),
+        position,
+        consumer,
+        new BufferBudget(64 << 20),
+        new NewGroupLimit(() -> nowNanos, Duration.ofMillis(250)));
   }
 }
