@@ -15,10 +15,14 @@ Parallel lookups also repeat a read: 181 slow reads were of at most five indexes
 **Tried.** A prefetch now reads the indexes of all runs in parallel, each once, and a [small table](bug-worker-returns-late-with-slow-store.md) takes one request. So a prefetch has two rounds of index reads, whatever the number of runs (`RecordPrefetchTest`).
 That did not help here. The test failed three of three runs, and the simulator's burst of `UncachedStateTest` at 3 s a read had the same longest checkpoint before and after: 24 and 27 s in two seeds.
 
-**What stands in the way.** The depth of a lookup was the wrong guess. In one run a checkpoint waited over 160 s. Thread dumps of another first showed many block reads in parallel, and then, five times in 35 s, the task thread itself in a read of `HotTree.loadRow`.
-So prefetched rows are missing when their records are processed, and are read again in sequence. The likely cause, which was not confirmed: `ColdReader.pollLoadedEntries` discards the values whose read a snapshot has overlapped, and the block cache of 256 KiB has evicted them too.
-Keeping such a value needs proof that the snapshot lacks its key, which takes that snapshot's index. Untried: caching the index when a table is written, or deferring the record once more.
-Even then each checkpoint waits for one read of 3 s, so four in 15 s leave little margin.
+**A second cause.** The depth of a lookup was the wrong guess. In one run a checkpoint waited over 160 s. Thread dumps of another first showed many block reads in parallel, and then, five times in 35 s, the task thread itself in a read of `HotTree.loadRow`.
+So prefetched rows were missing when their records were processed, and were read again in sequence: `ColdReader` discarded each row whose read a snapshot had overlapped.
+
+**Fix.** A loaded row is stale only if its key has changed since and that change has been evicted. `EvictedChanges` keeps the latest snapshot of the evicted rows for each of 512 hash slots, so the proof needs no index.
+A trace of the case then showed no read on a task thread. The cost is 2 KiB for a store that evicts, and one hash for each evicted row that it has written. `RecordPrefetchTest.keepsLoadedRowsAcrossSnapshots` shows it.
+
+**What stands in the way.** In that trace the first checkpoint took 10 s: the send window of the healthy store had admitted over 400 reads, of which 192 run at once, as with [a slowed channel](bug-slowed-channel-stretches-checkpoints.md).
+Each later one reads the indexes of the new tables, and then blocks. Even with cached indexes, four checkpoints would take 12 s, and the first one more. Untried: caching the index when a table is written.
 
 **Test.** The known issue `stores/frozen-store-stops-checkpoints`. A disk cache of 1 KiB stands for the empty disk.
 It required two checkpoints in 15 s, which passed in three of seven runs. It now requires four.

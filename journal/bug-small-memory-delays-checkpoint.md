@@ -47,8 +47,8 @@ These are the first 200 seeds of the selection above.
 | Seeds above 15 s | 21 | 3 |
 | Failed seeds | 6 | 1 |
 
-**Open.** The third cause remains. At the end of the input of seed 1718467, all windows close: their timers take 21 s, and the checkpoint about 30 s.
-A bound needs a barrier that passes due timers. These changes were not kept. The first two ran on the 12 failing seeds, before the fix.
+**The third cause.** At the end of the input of seed 1718467, all windows close: their timers take 21 s, and the checkpoint about 30 s.
+No barrier can pass a part of the timers of one timestamp, because a commit record states the watermark. These changes were not kept. The first two ran on the 12 failing seeds, before the fix.
 
 | Attempt | Result |
 | --- | --- |
@@ -56,6 +56,17 @@ A bound needs a barrier that passes due timers. These changes were not kept. The
 | The same, but only after a spill for this or the previous checkpoint | At least 8 seeds still fail |
 | Loads of at least 1 KiB of timers | Seed 1718467 still fails with one of three schedules |
 
-**Test.** `UncachedStateTest` covers the first cause, and `TimerPrefetchTest.keepsLoadedTimersThatExceedShareOfSmallStore` the second.
-The known issue `stores/small-memory-delays-checkpoint` shows the third: 5,000 timers become due at once, and each read takes 50 ms.
-With three seeds, their publication took 128 to 436 s, and under 1 s with 32 MiB. The simulator's check is unchanged.
+The case `stores/small-memory-delays-checkpoint` made 5,000 timers due at once, with reads of 50 ms. Their publication took 128 s. A trace showed about 2,500 reads in sequence, because every buffer shrank with the budget.
+
+| Change, each added to the previous | Publication, s |
+| --- | --- |
+| Loads of at least 2 KiB, with a scan buffer of at least 64 KiB; loaded rows survive a spill ([K15](bug-K15-frozen-store-stops-checkpoints.md)) | 76 |
+| The next batch of timers is read while the rows of the current one are | 41 |
+| A table cache of at least 32 KiB | 21 |
+
+Passing the timer scans through the table cache was not kept: 169 s, and 61 s with a cache of 128 KiB, because such a budget has blocks of 128 bytes.
+A prefetched batch is now discarded only when a row beyond the horizon is swept, and not at each snapshot.
+
+**Cost.** A store whose share is below 64 KiB may keep up to 4 KiB of timers, and load 2 KiB of rows. A checkpoint still waits for all timers of one timestamp.
+
+**Tests.** `UncachedStateTest` covers the first cause, `TimerPrefetchTest.keepsLoadedTimersThatExceedShareOfSmallStore` the second, and `DueTimerTest`, which is the case's scenario, the third.

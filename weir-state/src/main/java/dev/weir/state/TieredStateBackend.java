@@ -39,6 +39,9 @@ public final class TieredStateBackend implements StateBackend {
   /** With the threads that wait for them, reads of clients take at most 48 connections. */
   private static final int MAX_RUNNING_VIEW_LOOKUPS = 32;
 
+  /** With less, the indexes of one lookup evict each other, and each lookup reads them again. */
+  private static final int MIN_TABLE_CACHE_BYTES = 32 << 10;
+
   private final SharedResources resources;
   private final BackgroundQueue viewLookupQueue;
 
@@ -61,7 +64,10 @@ public final class TieredStateBackend implements StateBackend {
     resources =
         new SharedResources(
             new MemoryBudget(budgetBytes - cacheBytes, settings.timerHeapBytes()),
-            new TableCache(Math.min(cacheBytes, HeapBudget.TABLE_CACHE.getLimitBytes())),
+            new TableCache(
+                Math.max(
+                    MIN_TABLE_CACHE_BYTES,
+                    Math.min(cacheBytes, HeapBudget.TABLE_CACHE.getLimitBytes()))),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,
             new RootCache(),

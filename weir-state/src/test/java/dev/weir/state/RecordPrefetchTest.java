@@ -45,6 +45,23 @@ class RecordPrefetchTest {
     assertThat(stores.objects.readCount).hasValue(0);
   }
 
+  @Test
+  void keepsLoadedRowsAcrossSnapshots() throws IOException {
+    TestTask task = restoreEntries();
+    for (long key = 0; key < 500; key++) {
+      task.selectKey(key);
+      assertThat(task.store().takePendingLoad()).isNotNull();
+    }
+    stores.runBackgroundJobs();
+    stores.takeCheckpoint();
+    stores.objects.readCount.set(0);
+    for (long key = 0; key < 500; key++) {
+      task.selectKey(key);
+      assertThat(task.values().getFirst().getValue()).isEqualTo(createValue(key));
+    }
+    assertThat(stores.objects.readCount).hasValue(0);
+  }
+
   @ParameterizedTest
   @EnumSource
   void ignoresLoadedEntriesThatChanged(WritePhase phase) throws IOException {

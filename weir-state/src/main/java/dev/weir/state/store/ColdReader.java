@@ -194,24 +194,18 @@ final class ColdReader {
     return load.future().thenRun(() -> completedLoads.add(load));
   }
 
-  /** Returns the current entries of the next retained result, or null if there is none. */
-  @Nullable List<LoadedEntry> pollLoadedEntries() {
-    BackgroundRead<List<LoadedEntry>> load = completedLoads.poll();
-    if (load == null) return null;
-    RunSet runs = writer.getRunSet();
-    List<LoadedEntry> entries = load.future().resultNow();
-    if (runs.getSequence() == load.sequence()) return entries;
-    // The records of a backlog would otherwise repeat their reads in sequence.
-    return runs.getSequence() == load.sequence() + 1
-        ? entries.stream().filter(entry -> isUnchangedHistory(entry, runs)).toList()
-        : List.of();
+  /** Returns the next retained result, which has succeeded but may be stale, or null. */
+  @Nullable BackgroundRead<List<LoadedEntry>> pollLoadedEntries() {
+    return completedLoads.poll();
   }
 
   /**
-   * Returns whether {@code entry} is in a time map, and not in the last snapshot of {@code runs}.
+   * Returns whether no snapshot after {@code sequence} has {@code entry}, if that is known without
+   * a remote read.
    */
-  private boolean isUnchangedHistory(LoadedEntry entry, RunSet runs) {
-    if (entry.treeId() == Run.KEY_TREE) return false;
+  boolean isUnchangedSince(LoadedEntry entry, int sequence) {
+    RunSet runs = writer.getRunSet();
+    if (runs.getSequence() != sequence + 1) return runs.getSequence() == sequence;
     List<Run> newRuns =
         runs.getRuns(entry.treeId()).stream()
             .takeWhile(run -> run.getMaxSequence() == runs.getSequence())

@@ -33,6 +33,7 @@ final class HotTree {
   private final RowTable table;
   private final DroppedStates droppedStates;
   private final EvictedMarks evictedMarks;
+  private final EvictedChanges evictedChanges = new EvictedChanges();
 
   /** Tombstones of timers, which the next snapshot takes without visiting the index again. */
   private RowArena deletedRows;
@@ -155,6 +156,11 @@ final class HotTree {
       insertLoadedRow(entry.key(), entry.value(), entry.valueLength());
   }
 
+  /** Adds the result of a lookup that began at the snapshot {@code sequence}, if it is current. */
+  void addPrefetchedEntry(ColdReader.LoadedEntry entry, int sequence) {
+    if (!evictedChanges.mayHaveChange(entry.key(), sequence)) addLoadedEntry(entry);
+  }
+
   private int insertLoadedRow(EntryKey key, byte[] value, int valueLength) {
     if (!droppedStates.isInKeyTree()) return insertStoredRow(key, value, valueLength);
     ByteArrayOutput kept = new ByteArrayOutput(Math.max(0, valueLength));
@@ -262,9 +268,12 @@ final class HotTree {
     boolean isInUse = Rows.hasAnyFlag(address, Rows.DIRTY | Rows.REFERENCED);
     Rows.removeFlag(address, Rows.REFERENCED);
     if (isInUse || Rows.getSequence(address) > durableSequence) return false;
-    if (!Rows.hasAnyFlag(address, Rows.MARKED)) return true;
-    if (evictsMarks) evictedMarks.addMark(table, row);
-    return evictsMarks;
+    if (Rows.hasAnyFlag(address, Rows.MARKED)) {
+      if (!evictsMarks) return false;
+      evictedMarks.addMark(table, row);
+    }
+    evictedChanges.recordEviction(address);
+    return true;
   }
 
   /**

@@ -287,17 +287,20 @@ public final class TieredStore implements KeyedStore {
   private void prepareSelection() {
     if (keyTable.hasGrown()) reclaimMemory();
     var _ = coldReader.loadMissingEntries();
-    List<ColdReader.LoadedEntry> entries;
-    while ((entries = coldReader.pollLoadedEntries()) != null)
-      entries.forEach(this::addLoadedEntry);
+    BackgroundRead<List<ColdReader.LoadedEntry>> load;
+    while ((load = coldReader.pollLoadedEntries()) != null) {
+      for (ColdReader.LoadedEntry entry : load.future().resultNow())
+        addLoadedEntry(entry, load.sequence());
+    }
   }
 
   /**
    * Makes {@code entry} a row, because its index or block may be evicted before its record runs.
    */
-  private void addLoadedEntry(ColdReader.LoadedEntry entry) {
-    if (entry.treeId() == Run.KEY_TREE) keyTree.addLoadedEntry(entry);
-    else timeMaps.forEach(timeMap -> timeMap.addLoadedEntry(entry));
+  private void addLoadedEntry(ColdReader.LoadedEntry entry, int loadSequence) {
+    if (entry.treeId() == Run.KEY_TREE) keyTree.addPrefetchedEntry(entry, loadSequence);
+    else if (coldReader.isUnchangedSince(entry, loadSequence))
+      timeMaps.forEach(timeMap -> timeMap.addLoadedEntry(entry));
   }
 
   @Override

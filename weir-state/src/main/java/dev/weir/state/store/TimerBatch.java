@@ -19,6 +19,9 @@ import java.util.function.ObjIntConsumer;
 record TimerBatch(ByteArrayOutput keys, boolean isLast) {
   private static final int ROW_OVERHEAD_BYTES = 16;
 
+  /** With less, a scan of several runs needs a request for each block. */
+  private static final int MIN_BUFFER_BYTES = 64 << 10;
+
   /** Reads the timers after {@code startKey} whose rows fill {@code rowBytes}, on any thread. */
   static TimerBatch readBatch(ColdReader coldReader, EntryKey startKey, int rowBytes) {
     return coldReader.readWithRetry(() -> scanRuns(coldReader, startKey, rowBytes));
@@ -27,7 +30,8 @@ record TimerBatch(ByteArrayOutput keys, boolean isLast) {
   private static TimerBatch scanRuns(ColdReader coldReader, EntryKey startKey, int rowBytes)
       throws IOException {
     ByteArrayOutput keys = new ByteArrayOutput(16);
-    MergeCursor cursor = coldReader.scanTree(Run.TIMER_TREE, startKey, rowBytes);
+    MergeCursor cursor =
+        coldReader.scanTree(Run.TIMER_TREE, startKey, Math.max(rowBytes, MIN_BUFFER_BYTES));
     for (int remainingBytes = rowBytes; remainingBytes > 0; ) {
       BlockCursor entry = cursor.readNextEntry();
       if (entry == null) return new TimerBatch(keys, true);

@@ -7,6 +7,7 @@ import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the remote reads that due timers need: of the timers themselves, and of their keys. */
@@ -47,6 +48,9 @@ final class TimerPrefetcher {
       CompletableFuture<?> load = timerTree.prefetchBatch();
       if (!load.isDone()) return load;
       timers.loadTimers();
+      if (timerTree.mayLackTimers(watermark)) {
+        var _ = timerTree.prefetchBatch(); // Overlaps the reads of this batch's rows.
+      }
     }
     // The previous timer may have prefetched entries of other trees, which must not become rows.
     var _ = coldReader.loadMissingEntries();
@@ -74,8 +78,10 @@ final class TimerPrefetcher {
   }
 
   private void addLoadedRows(BackgroundRead<List<ColdReader.LoadedEntry>> load) {
-    List<ColdReader.LoadedEntry> entries = load.findResult(coldReader.getDurableSequence());
-    if (entries != null) entries.forEach(keyTree::addLoadedEntry);
+    if (load.future().state() == Future.State.SUCCESS)
+      load.future()
+          .resultNow()
+          .forEach(entry -> keyTree.addPrefetchedEntry(entry, load.sequence()));
     rowLoad = null;
   }
 }

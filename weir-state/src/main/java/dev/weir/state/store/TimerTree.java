@@ -10,6 +10,7 @@ import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * there need no read, because they are idempotent. Without a horizon, no row is a tombstone.
  */
 final class TimerTree {
-  private static final int MIN_LOADED_BYTES = 256;
+  /** A barrier waits for all due timers, so each round of remote reads must serve many. */
+  private static final int MIN_LOADED_BYTES = 2 << 10;
 
   private final HotTree tree;
   private final RowTable table;
@@ -33,8 +35,11 @@ final class TimerTree {
   /** The last key up to which all timers are in memory, or null if all are. */
   private @Nullable EntryKey horizon;
 
-  /** A read of the timers that follow the current horizon. */
-  private @Nullable BackgroundRead<TimerBatch> prefetch;
+  /**
+   * A read of the timers that follow the current horizon. It is current until a row that overrides
+   * it is removed.
+   */
+  private @Nullable CompletableFuture<TimerBatch> prefetch;
 
   private int sweptSequence;
 
@@ -168,19 +173,21 @@ final class TimerTree {
             row -> {
               if (Rows.hasAnyFlag(table.getAddress(row), Rows.DIRTY)) return;
               RowTable.readKey(table.getAddress(row), scratchKey);
-              if (!hasTimer(row) || isBeyondHorizon(scratchKey)) table.removeRow(row);
+              boolean isLater = isBeyondHorizon(scratchKey);
+              if (isLater) prefetch = null;
+              if (isLater || !hasTimer(row)) table.removeRow(row);
             });
     return true;
   }
 
   /** Reads the next batch of {@link #loadTimers} in the background, unless that has begun. */
   CompletableFuture<?> prefetchBatch() {
-    if (prefetch == null || prefetch.sequence() != coldReader.getDurableSequence()) {
+    if (prefetch == null) {
       EntryKey startKey = new EntryKey();
       startKey.copyFrom(Objects.requireNonNull(horizon));
-      prefetch = coldReader.readInBackground(() -> readBatch(startKey));
+      prefetch = coldReader.readInBackground(() -> readBatch(startKey)).future();
     }
-    return prefetch.future();
+    return prefetch;
   }
 
   /** Returns the size of the rows that one load may add. */
@@ -199,8 +206,9 @@ final class TimerTree {
   void loadTimers(Consumer<EntryKey> action) {
     EntryKey lastKey = Objects.requireNonNull(horizon);
     TimerBatch batch =
-        prefetch == null ? null : prefetch.findResult(coldReader.getDurableSequence());
-    if (batch == null) batch = readBatch(lastKey);
+        prefetch != null && prefetch.state() == Future.State.SUCCESS
+            ? prefetch.resultNow()
+            : readBatch(lastKey);
     prefetch = null;
     batch.forEachTimer(
         (key, sequence) -> {
