@@ -123,6 +123,16 @@ public final class StateDeclarations implements StateRegistry, OperatorSettings 
     return processesSavedKeys;
   }
 
+  /** Returns whether the function keeps saved state, and all of it is in time maps. */
+  boolean hasOnlySavedTimeMaps() {
+    return declarations.entrySet().stream()
+        .filter(state -> hasSavedState(state.getKey()) && !state.getValue().isTable(state.getKey()))
+        .map(state -> state.getValue().kind())
+        .distinct()
+        .toList()
+        .equals(List.of(JobShape.StateShape.TIME_MAP_KIND));
+  }
+
   /** Returns whether the function is one of {@link dev.weir.api.KeyedStream#groupUntil}. */
   boolean expiresGroups() {
     return declarations.values().stream()

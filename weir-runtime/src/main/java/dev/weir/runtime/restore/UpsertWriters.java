@@ -85,6 +85,10 @@ final class UpsertWriters {
     if (!hasWrittenRows) return Optional.empty();
     if (function.expiresGroups())
       return Optional.of("the function %s has removed the keys that have ended".formatted(name));
+    if (function.processesSavedKeys() && function.hasOnlySavedTimeMaps())
+      return Optional.of(
+          "the function %s has saved only time maps, and processSavedKey is called only for keys with a value, list or map entry"
+              .formatted(name));
     return function.processesSavedKeys()
         ? Optional.empty()
         : Optional.of(

@@ -10,14 +10,17 @@ import dev.weir.api.JobArguments;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
+import dev.weir.api.codec.Codecs;
 import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Sinks;
 import dev.weir.api.state.StateRegistry;
+import dev.weir.api.state.TimeMapState;
 import dev.weir.api.state.ValueState;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.testkit.simulation.SimulatedSource;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +62,25 @@ final class CompleteUpsertTest {
     @Override
     public void processSavedKey(KeyedContext<Long, Total> context) {
       context.emitRecord(new Total(context.getKey(), count.getValue()));
+    }
+  }
+
+  /** Has no state but a time map. */
+  private record HistoryFunction(TimeMapState<Long> history)
+      implements KeyedFunction<Long, Long, Total> {
+    HistoryFunction(StateRegistry registry) {
+      this(registry.declareTimeMapState("history", Codecs.LONG, Duration.ofDays(1)));
+    }
+
+    @Override
+    public void processRecord(Long key, KeyedContext<Long, Total> context) {
+      history.putValue(0, 1L);
+      processSavedKey(context);
+    }
+
+    @Override
+    public void processSavedKey(KeyedContext<Long, Total> context) {
+      context.emitRecord(new Total(context.getKey(), history.getValue(0)));
     }
   }
 
@@ -181,6 +203,17 @@ final class CompleteUpsertTest {
         });
   }
 
+  @Test
+  void refusesNewStreamOfFunctionWithOnlyTimeMap() {
+    flags = replaceFlag("extra", "history-a");
+    runScript(
+        () -> {
+          assertThatThrownBy(() -> upgradeJob("extra", "history-b"))
+              .hasMessageContaining("has saved only time maps");
+          upgradeJob("extra", "history-b", "stream:history-b");
+        });
+  }
+
   /** The saved keys of the first function would be counted twice, which halts a job. */
   @Test
   void scansOnlyTheFunctionOfAddedStream() {
@@ -293,6 +326,11 @@ final class CompleteUpsertTest {
     String extra = arguments.findSetting("extra").orElse("");
     if (extra.equals("stateless"))
       numbers.mapRecords(number -> new Total(number, 1)).writeUpserts("latest", Total.class, "id");
+    if (extra.startsWith("history"))
+      numbers
+          .partitionByKey(number -> number, Long.class, Long.class)
+          .applyFunction("history", HistoryFunction::new)
+          .writeUpserts(extra, Total.class, "id");
     if (extra.startsWith("aggregate")) {
       var counts =
           totals
