@@ -6,13 +6,17 @@
 
 **Cause.** A delete removed whichever row its key had.
 
-**Fix.** Each key's entry has its row's checksum, and `ReplacedKeys` saves an insert over another row. The job halts if the key's next change, in the same transaction, deletes exactly the replaced row.
+**Fix.** The job halts if a transaction inserts a key over another row, and then deletes it. Debezium repeats events after a restart, so the insert must be no repeat:
+its `source.lsn` is above that of the key's last change, or, without one, the delete has the replaced row. Each stored row has that position (`RowOrigin`), and `TableSchema` checks it for tables and change streams alike.
 
-**Rejected.** Halting at any insert over a row: Debezium repeats events after a restart. Ignoring the delete: its tombstone lets compaction remove the row, so a reread would delete it later.
-The first fix had no checksums, and halted if the deleted row differed from the inserted one. An independent retest halted it with a repeated insert, because Debezium fills `before` with defaults.
+**Rejected.** Halting at any insert over a row: see the repeats. Ignoring the delete: its tombstone lets compaction remove the row, so a reread would delete it later.
+The first fix halted if the deleted row differed from the inserted one. An independent retest halted it with a repeated insert, because Debezium fills `before` with defaults.
+The second compared checksums in a state of its own. It missed reference tables (`files/debezium-table-key-shift`), rows that are equal in all read columns, and a transaction that moves the new row on.
+A transaction id cannot replace the position, because ids do not ascend with commits.
 
-**Cost.** Each row is encoded once more, and each key's entry has 9 more bytes. An insert carries its transaction id, and a delete its old row, to the first function.
+**Cost.** Version 4 of a table's rows. Each key with a position has about 6 more bytes, and a change stream encodes each row once more. Each event's `source` is parsed.
+The job halts needlessly if it has missed a key's delete, through compaction or a hidden truncation, or has a row from an ad hoc snapshot that is ahead of the stream, and one transaction then inserts and deletes that key.
 
-**Not fixed.** Reference tables lack the check (`files/debezium-table-key-shift`). So do keys that have not changed since an earlier release, and rows that are equal in all read columns.
+**Not decidable.** Without `source.lsn`, a shift of equal rows has the bytes of a repeated insert that is then deleted. PostgreSQL's connector always writes it.
 
-**Test.** `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsImageOfInsertAndOfDeleteWithWholeRow`.
+**Test.** `KeyShiftTest`, `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsLogPositionOfEachChange`.

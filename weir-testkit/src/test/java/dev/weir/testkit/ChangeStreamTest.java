@@ -382,8 +382,12 @@ class ChangeStreamTest {
 
     assertThatThrownBy(() -> runQuery(TestInput.fromRecords(List.of(delete)), query))
         .hasMessageContaining("REPLICA IDENTITY lacks the primary key");
+    TableChange<Long, Payment> tombstone = TableChange.createDeletion(0L);
+    assertThatThrownBy(() -> runQuery(TestInput.fromRecords(List.of(tombstone, delete)), query))
+        .hasMessageContaining("REPLICA IDENTITY lacks the primary key");
     var input =
-        TestInput.fromRecords(List.of(new TableChange<>(0L, new Payment(1)), delete, delete));
+        TestInput.fromRecords(
+            List.of(new TableChange<>(0L, new Payment(1)), delete, delete, tombstone, delete));
     assertThat(runQuery(input, query).getRows("rows")).isEmpty();
   }
 

@@ -187,6 +187,14 @@ class DebeziumFormatsTest {
     assertThat(decodeImage(event.formatted("r", "after", "Ada"))).isNull();
   }
 
+  @Test
+  void keepsLogPositionOfEachChange() throws Exception {
+    String event = "{'op':'%s','after':{'id':7,'name':'Ada'},'source':{'txId':5,'lsn':90}}";
+    assertThat(decodeImage(event.formatted("c"))).isEqualTo(new RowImage<>(UPSERT.row(), "5", 90));
+    for (String operation : List.of("r", "u", "d"))
+      assertThat(decodeImage(event.formatted(operation))).isEqualTo(new RowImage<>(null, "5", 90));
+  }
+
   private static RowImage<Customer> decodeImage(String event) throws InvalidRecordException {
     return TableUpdate.fromChange(decodeMessage(FORMAT, "{'id':7}", event), 0).image();
   }

@@ -32,7 +32,9 @@ public final class DebeziumMapper<K, V>
 
   private static final List<String> EVENT_FIELDS =
       List.of("op", "before", "after", "payload", "source");
-  private static final List<String> SOURCE_FIELDS = List.of("txId");
+  private static final List<String> SOURCE_FIELDS = List.of("txId", "lsn");
+  private static final int TRANSACTION = 0;
+  private static final int LOG_POSITION = 1;
   private static final int OPERATION = 0;
   private static final int BEFORE = 1;
   private static final int AFTER = 2;
@@ -119,7 +121,7 @@ public final class DebeziumMapper<K, V>
               row,
               before,
               findKeyColumns(fields, AFTER),
-              imageRow == null ? null : new RowImage<>(imageRow, readTransaction(fields)),
+              readImage(fields, imageRow),
               row == null
                   && before != null
                   && !ZeroValues.hasOtherValue(before, 0)
@@ -137,13 +139,32 @@ public final class DebeziumMapper<K, V>
       }
     }
 
-    private static String readTransaction(FieldValues fields) {
+    private @Nullable RowImage<V> readImage(FieldValues fields, @Nullable V row) {
+      FieldValues source = findSource(fields);
+      long logPosition = Math.max(RowImage.NO_POSITION, readNumber(source, LOG_POSITION));
+      if (row == null && logPosition == RowImage.NO_POSITION) return null;
+      long transaction = readNumber(source, TRANSACTION);
+      return new RowImage<>(row, transaction < 0 ? "" : Long.toString(transaction), logPosition);
+    }
+
+    private static @Nullable FieldValues findSource(FieldValues fields) {
       try {
-        if (!fields.isPresent(SOURCE) || fields.isNull(SOURCE)) return "";
-        FieldValues source = fields.getRecord(SOURCE, SOURCE_FIELDS);
-        return source.isPresent(0) && !source.isNull(0) ? Long.toString(source.getLong(0)) : "";
+        return fields.isPresent(SOURCE) && !fields.isNull(SOURCE)
+            ? fields.getRecord(SOURCE, SOURCE_FIELDS)
+            : null;
       } catch (InvalidRecordException _) {
-        return ""; // Only PostgreSQL's ids are numbers.
+        return null;
+      }
+    }
+
+    /** Returns -1 unless the field is a number, as both are for PostgreSQL. */
+    private static long readNumber(@Nullable FieldValues source, int index) {
+      try {
+        return source != null && source.isPresent(index) && !source.isNull(index)
+            ? source.getLong(index)
+            : -1;
+      } catch (InvalidRecordException _) {
+        return -1;
       }
     }
 

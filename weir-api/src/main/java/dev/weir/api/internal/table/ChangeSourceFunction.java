@@ -37,14 +37,12 @@ public final class ChangeSourceFunction<K, V>
 
   private static final int REREAD_END = 0;
   private static final int UPDATE = 1;
-  private static final int UPDATE_WITH_IMAGE = 2;
 
   private static final String CONFLICT_ADVICE =
       "Copy the changes to an input in which each key has one partition, and start a new job on it.";
 
   private final TableSchema<K, Integer> schema;
   private final MapState<K, StoredRow<Integer>> entries;
-  private final ReplacedKeys<K, V> replacedKeys;
   private final Codec<V> rowCodec;
 
   /** The callbacks of a reread's checkpoint apply it completely, so it need not be saved. */
@@ -58,7 +56,6 @@ public final class ChangeSourceFunction<K, V>
             "keys",
             source.keyCodec(),
             source.createStateCodec(RowChecksums.createEntryCodec(schema)));
-    replacedKeys = new ReplacedKeys<>(registry, source);
   }
 
   /** Adds the function {@code name} behind {@code updates}, which a source task emits. */
@@ -100,36 +97,21 @@ public final class ChangeSourceFunction<K, V>
         "source-" + source.createChangeCodec().getSchema(),
         (delivery, output) -> {
           TableUpdate<K, V> update = delivery.update();
-          RowImage<V> image = update == null ? null : update.image();
-          output.writeByte(
-              update == null ? REREAD_END : image == null ? UPDATE : UPDATE_WITH_IMAGE);
+          output.writeByte(update == null ? REREAD_END : UPDATE);
           if (update == null) BroadcastOperators.writeHistory(delivery.history(), output);
           else schema.writeUpdate(update, output);
-          if (update == null || image == null) return;
-          output.writeString(image.transaction());
-          if (update.row() == null) source.rowCodec().writeValue(image.row(), output);
         },
-        input -> {
-          int tag = input.readByte();
-          if (tag == REREAD_END)
-            return new Delivery<>(0, null, BroadcastOperators.readHistory(input));
-          TableUpdate<K, V> update = schema.readUpdate(input);
-          if (tag == UPDATE_WITH_IMAGE) {
-            String transaction = input.readString();
-            V row = update.row() == null ? source.rowCodec().readValue(input) : update.row();
-            update = update.withImage(new RowImage<>(row, transaction));
-          }
-          return new Delivery<>(0, update, RereadHistory.EMPTY);
-        });
+        input ->
+            input.readByte() == REREAD_END
+                ? new Delivery<>(0, null, BroadcastOperators.readHistory(input))
+                : new Delivery<>(0, schema.readUpdate(input), RereadHistory.EMPTY));
   }
 
   @Override
   public void prefetchState(
       Delivery<K, V> delivery, KeyedContext<Long, TableChange<K, V>> context) {
     TableUpdate<K, V> update = delivery.update();
-    if (update == null) return;
-    entries.prefetchValue(update.key());
-    replacedKeys.prefetchKey(update);
+    if (update != null) entries.prefetchValue(update.key());
   }
 
   @Override
@@ -146,19 +128,12 @@ public final class ChangeSourceFunction<K, V>
     }
     K key = update.key();
     StoredRow<Integer> previous = entries.getValue(key);
-    TableUpdate<K, Integer> presence =
-        new TableUpdate<>(
-            update.kind(),
-            key,
-            update.row() == null ? null : RowChecksums.computeChecksum(update.row(), rowCodec),
-            update.generation(),
-            update.gapOffset());
+    TableUpdate<K, Integer> presence = RowChecksums.convertUpdate(update, rowCodec);
     if (update.isReread()) {
       StoredRow<Integer> next = schema.computeRereadRow(previous, presence, context);
       if (next != null) entries.putValue(key, checkKnown(key, next));
       return;
     }
-    replacedKeys.checkUpdate(update, previous, context);
     entries.putValue(key, schema.computeStoredRow(previous, presence, context, CONFLICT_ADVICE));
     context.emitRecord(ChangeCodecs.createChange(key, update.row()));
   }

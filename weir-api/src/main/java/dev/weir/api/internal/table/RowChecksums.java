@@ -16,13 +16,31 @@ final class RowChecksums {
 
   private static final int MARKER = Integer.MAX_VALUE;
 
+  private static final Codec<Integer> CHECKSUM_CODEC =
+      Codecs.createCodec(ChangeCodecs.PRESENCE_CODEC.getSchema(), (_, _) -> {}, _ -> UNKNOWN);
+
   private RowChecksums() {}
 
+  /** Returns {@code update} with checksums in place of its rows. */
+  static <K, V> TableUpdate<K, Integer> convertUpdate(TableUpdate<K, V> update, Codec<V> rowCodec) {
+    Integer checksum = update.row() == null ? null : computeChecksum(update.row(), rowCodec);
+    RowImage<V> image = update.image();
+    Integer imageChecksum = null;
+    if (image != null && image.row() != null)
+      imageChecksum = checksum == null ? computeChecksum(image.row(), rowCodec) : checksum;
+    return new TableUpdate<>(
+        update.kind(),
+        update.key(),
+        checksum,
+        update.generation(),
+        update.gapOffset(),
+        image == null
+            ? null
+            : new RowImage<>(imageChecksum, image.transaction(), image.logPosition()));
+  }
+
   static <K> TableSchema<K, Integer> createSchema(ChangeCodecs<K, ?> source) {
-    return new TableSchema<>(
-        source.originName(),
-        source.keyCodec(),
-        Codecs.createCodec(ChangeCodecs.PRESENCE_CODEC.getSchema(), (_, _) -> {}, _ -> UNKNOWN));
+    return new TableSchema<>(source.originName(), source.keyCodec(), CHECKSUM_CODEC);
   }
 
   static Codec<StoredRow<Integer>> createEntryCodec(TableSchema<?, Integer> schema) {
@@ -44,12 +62,17 @@ final class RowChecksums {
               entry.generation(),
               entry.offset(),
               (int) (header >>> Integer.SIZE),
-              entry.unknownCause());
+              entry.unknownCause(),
+              entry.origin());
         });
   }
 
-  /** The result is positive, and part of the saved format. */
+  /**
+   * The result is part of the saved format. That of a row is positive, and a checksum is its own.
+   */
+  @SuppressWarnings("ReferenceEquality")
   static <V> int computeChecksum(V row, Codec<V> rowCodec) {
+    if (rowCodec == CHECKSUM_CODEC) return (Integer) row;
     ByteArrayOutput output = new ByteArrayOutput(64);
     rowCodec.writeValue(row, output);
     CRC32C checksum = new CRC32C();

@@ -1,14 +1,25 @@
 package dev.weir.api.internal.table;
 
 import dev.weir.api.TableChange;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The row that a database has inserted or deleted, and its transaction's id, or an empty text.
+ * What a database has logged about a change.
  *
  * <p>With a deferrable key, a transaction may insert a key's new row before it deletes the old one.
  * A topic then ends with the delete, and only the images show that the key still has a row.
+ *
+ * @param row the inserted or deleted row; null for another change, or if it is unknown
+ * @param transaction the id of the change's transaction, or an empty text
+ * @param logPosition ascends with the changes of one key, or is {@link #NO_POSITION}
  */
-public record RowImage<V>(V row, String transaction) {
+public record RowImage<V>(@Nullable V row, String transaction, long logPosition) {
+  public static final long NO_POSITION = -1;
+
+  public RowImage(V row, String transaction) {
+    this(row, transaction, NO_POSITION);
+  }
+
   /** Returns a change that equals {@code change}, and has this image. */
   public <K> TableChange<K, V> attachTo(TableChange<K, V> change) {
     return new ChangeWithImage<>(change, this);

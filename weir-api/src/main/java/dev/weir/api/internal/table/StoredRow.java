@@ -16,10 +16,20 @@ public record StoredRow<V>(
     long generation,
     long offset,
     @Nullable V row,
-    @Nullable UnknownCause unknownCause) {
+    @Nullable UnknownCause unknownCause,
+    RowOrigin origin) {
+
+  StoredRow(
+      int partition,
+      long generation,
+      long offset,
+      @Nullable V row,
+      @Nullable UnknownCause unknownCause) {
+    this(partition, generation, offset, row, unknownCause, RowOrigin.UNKNOWN);
+  }
 
   StoredRow<V> withGeneration(long newGeneration) {
-    return new StoredRow<>(partition, newGeneration, offset, row, unknownCause);
+    return new StoredRow<>(partition, newGeneration, offset, row, unknownCause, origin);
   }
 
   /**

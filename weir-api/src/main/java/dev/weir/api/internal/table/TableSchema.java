@@ -37,6 +37,15 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   private static final int OFFSET_FLAG = Integer.MIN_VALUE;
 
   private static final int UNKNOWN_CAUSE_BITS = 2;
+
+  /** In place of the cause, marks that a {@link RowOrigin} follows. An unknown row has none. */
+  private static final int ORIGIN_CODE = 3;
+
+  /** The tags of an update's {@link RowImage}. */
+  private static final int HAS_IMAGE = 1;
+
+  private static final int HAS_IMAGE_ROW = 2;
+
   private static final List<UnknownCause> UNKNOWN_CAUSES =
       List.of(UnknownCause.EXPIRED, UnknownCause.INVALID);
 
@@ -66,8 +75,11 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
             | (row == null ? DELETION_FLAG : 0)
             | (stored.generation() << GENERATION_SHIFT));
     if (stored.partition() != SEVERAL_PARTITIONS) {
+      boolean hasOrigin = !stored.origin().equals(RowOrigin.UNKNOWN);
       output.writeVarLong(
-          (stored.offset() << UNKNOWN_CAUSE_BITS) | encodeUnknownCause(stored.unknownCause()));
+          (stored.offset() << UNKNOWN_CAUSE_BITS)
+              | (hasOrigin ? ORIGIN_CODE : encodeUnknownCause(stored.unknownCause())));
+      if (hasOrigin) stored.origin().writeOrigin(output);
     }
     if (row != null) rowCodec.writeValue(row, output);
   }
@@ -76,12 +88,15 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     int partition = (int) header;
     boolean hasOffset = partition != SEVERAL_PARTITIONS && (partition & OFFSET_FLAG) != 0;
     long offsetAndCause = hasOffset ? input.readVarLong() : 0;
+    int code = (int) (offsetAndCause & ((1 << UNKNOWN_CAUSE_BITS) - 1));
+    RowOrigin origin = code == ORIGIN_CODE ? RowOrigin.readOrigin(input) : RowOrigin.UNKNOWN;
     return new StoredRow<>(
         hasOffset ? partition & ~OFFSET_FLAG : partition,
         header >>> GENERATION_SHIFT,
         offsetAndCause >>> UNKNOWN_CAUSE_BITS,
         (header & DELETION_FLAG) != 0 ? null : rowCodec.readValue(input),
-        decodeUnknownCause((int) (offsetAndCause & ((1 << UNKNOWN_CAUSE_BITS) - 1))));
+        code == ORIGIN_CODE ? null : decodeUnknownCause(code),
+        origin);
   }
 
   static int encodeUnknownCause(@Nullable UnknownCause cause) {
@@ -107,7 +122,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
       RecordContext<?> context,
       String conflictAdvice) {
     int partition = context.getPartition();
-    if (previous == null && change.kind() == TableUpdate.Kind.ZERO_KEY_DELETION) {
+    if (!hasHadRow(previous) && change.kind() == TableUpdate.Kind.ZERO_KEY_DELETION) {
       throw new JobHaltedException(
           ("Job halted before partition=%s/%d offset=%d: the record deletes a key of 0 or empty text, which has never had a row. Debezium writes that if a table's REPLICA IDENTITY lacks the primary key, so the deleted row is unknown."
                   + " Set it to DEFAULT or FULL, take a new snapshot into an empty topic, and start a new job on it. If the key is real, write a tombstone for it, and resume once compaction has removed the record.")
@@ -115,7 +130,12 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     }
     if (previous == null || previous.partition() == partition)
       return new StoredRow<>(
-          partition, change.generation(), context.getOffset(), change.row(), null);
+          partition,
+          change.generation(),
+          context.getOffset(),
+          change.row(),
+          null,
+          computeOrigin(previous, change, context));
     if (previous.row() == null && change.row() == null)
       return new StoredRow<>(SEVERAL_PARTITIONS, 0, 0, null, null);
     String conflict =
@@ -126,6 +146,36 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
         "Job halted before partition=%s/%d offset=%d: the key %s has %s, and the order between partitions is unknown. %s"
             .formatted(
                 name, partition, context.getOffset(), change.key(), conflict, conflictAdvice));
+  }
+
+  /** Halts the job if {@code change} deletes one of two rows that its key has in the database. */
+  private RowOrigin computeOrigin(
+      @Nullable StoredRow<V> previous, TableUpdate<K, V> change, RecordContext<?> context) {
+    RowImage<V> image = change.image();
+    if (change.row() != null) {
+      if (image == null) return RowOrigin.UNKNOWN;
+      if (previous == null || previous.row() == null) return RowOrigin.createFirst(image);
+      return previous
+          .origin()
+          .applyWrite(
+              image, () -> computeChecksum(previous.row()), () -> computeChecksum(change.row()));
+    }
+    if (image == null
+        || previous == null
+        || !previous.origin().hasRowAfterDelete(image, () -> computeChecksum(image.row())))
+      return hasHadRow(previous) ? RowOrigin.DELETED : RowOrigin.UNKNOWN;
+    throw new JobHaltedException(
+        ("Job halted before partition=%s/%d offset=%d: the record deletes a key that its transaction has inserted over another row, as with a deferrable primary key, so the input has lost one of the two rows."
+                + " Take a new snapshot into an empty topic, read it in a new job or under a new table name, and make the key NOT DEFERRABLE.")
+            .formatted(name, context.getPartition(), context.getOffset()));
+  }
+
+  private static boolean hasHadRow(@Nullable StoredRow<?> stored) {
+    return stored != null && (stored.row() != null || stored.origin().equals(RowOrigin.DELETED));
+  }
+
+  private int computeChecksum(@Nullable V row) {
+    return RowChecksums.computeChecksum(Objects.requireNonNull(row), rowCodec);
   }
 
   /**
@@ -168,6 +218,12 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     output.writeVarLong(update.gapOffset() + 1);
     V row = update.row();
     if (row != null) rowCodec.writeValue(row, output);
+    RowImage<V> image = update.image();
+    output.writeByte(image == null ? 0 : image.row() == null ? HAS_IMAGE : HAS_IMAGE_ROW);
+    if (image == null) return;
+    if (row == null && image.row() != null) rowCodec.writeValue(image.row(), output);
+    output.writeString(image.transaction());
+    output.writeVarLong(image.logPosition() + 1);
   }
 
   TableUpdate<K, V> readUpdate(BinaryInput input) {
@@ -176,7 +232,13 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     long generation = input.readVarLong();
     long gapOffset = input.readVarLong() - 1;
     V row = kind == TableUpdate.Kind.ROW ? rowCodec.readValue(input) : null;
-    return new TableUpdate<>(kind, key, row, generation, gapOffset);
+    int imageTag = input.readByte();
+    V imageRow = imageTag != HAS_IMAGE_ROW ? null : row == null ? rowCodec.readValue(input) : row;
+    RowImage<V> image =
+        imageTag == 0
+            ? null
+            : new RowImage<>(imageRow, input.readString(), input.readVarLong() - 1);
+    return new TableUpdate<>(kind, key, row, generation, gapOffset, image);
   }
 
   void writeChange(TableChange<K, V> change, BinaryOutput output) {

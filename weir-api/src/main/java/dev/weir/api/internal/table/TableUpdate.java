@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation that of the partition
  * @param gapOffset for an invalid record, see {@link
  *     dev.weir.api.source.RecordConsumer#acceptInvalidRereadRecord}; otherwise {@link #NO_GAP}
- * @param image null unless the format knows the row that was inserted or deleted
+ * @param image null unless the format reads a database's log
  */
 public record TableUpdate<K, V>(
     Kind kind,
@@ -68,10 +68,6 @@ public record TableUpdate<K, V>(
       TableChange<K, V> change, long generation, long gapOffset, boolean isFirstLoad) {
     Kind kind = isFirstLoad ? Kind.FIRST_LOAD_INVALID : Kind.REREAD_INVALID;
     return new TableUpdate<>(kind, change.key(), null, generation, gapOffset);
-  }
-
-  TableUpdate<K, V> withImage(RowImage<V> newImage) {
-    return new TableUpdate<>(kind, key, row, generation, gapOffset, newImage);
   }
 
   boolean isReread() {

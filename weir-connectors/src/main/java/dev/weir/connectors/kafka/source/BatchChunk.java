@@ -199,7 +199,12 @@ final class BatchChunk implements RecordChunk {
     int endIndex = index + BatchHeader.getBatchBytes(batches, index);
     baseOffset = BatchHeader.getBaseOffset(batches, index);
     batchNextOffset = BatchHeader.getNextOffset(batches, index);
-    batchId = BatchId.readHeader(batches, index, headerAborts);
+    batchId =
+        BatchId.readHeader(
+            batches,
+            index,
+            headerAborts,
+            position.mayBeCompacted() ? position.getLastBatch() : null);
     if (!BatchHeader.hasValidCrc(batches, index)) {
       throw createCorrupt(position, "its CRC does not match");
     }

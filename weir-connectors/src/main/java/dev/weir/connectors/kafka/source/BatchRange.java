@@ -34,7 +34,8 @@ record BatchRange(int lengthBytes, long nextOffset, BatchId lastBatch, int incom
         throw createCorrupt(position, nextOffset, "its offsets are out of order");
       }
       nextOffset = BatchHeader.getNextOffset(bytes, index);
-      lastBatch = BatchId.readHeader(bytes, index, aborts);
+      lastBatch =
+          BatchId.readHeader(bytes, index, aborts, position.mayBeCompacted() ? lastBatch : null);
       index += batchBytes;
     }
     return new BatchRange(index - bytes.position(), nextOffset, lastBatch, incompleteBatchBytes);

@@ -10,12 +10,26 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class ConsumedBatches {
   private final Map<Integer, NavigableMap<Long, BatchId>> batchesByPartition = new HashMap<>();
   private final Map<Integer, Long> connectionCountsByPartition = new HashMap<>();
+  private boolean tracksTransactions;
 
   /** {@code connectionCount} is that at the arrival of the batch, which may have been buffered. */
   void recordBatch(
       int partition, RecordBatch batch, AbortedTransactions aborts, long connectionCount) {
     connectionCountsByPartition.put(partition, connectionCount);
-    getBatchesByLastOffset(partition).put(batch.lastOffset(), BatchId.identifyBatch(batch, aborts));
+    NavigableMap<Long, BatchId> batches = getBatchesByLastOffset(partition);
+    Map.Entry<Long, BatchId> previous =
+        tracksTransactions ? batches.lowerEntry(batch.lastOffset()) : null;
+    batches.put(
+        batch.lastOffset(),
+        BatchId.identifyBatch(batch, aborts, previous == null ? null : previous.getValue()));
+  }
+
+  /** Forgets all batches of the partition, which is next read from {@code position}. */
+  void resetPartition(ReadPosition position) {
+    tracksTransactions = position.mayBeCompacted();
+    NavigableMap<Long, BatchId> batches = getBatchesByLastOffset(position.getPartition());
+    batches.clear();
+    batches.put(position.getOffset() - 1, position.getLastBatch());
   }
 
   /**
@@ -33,9 +47,11 @@ final class ConsumedBatches {
     return connectionCountsByPartition.getOrDefault(partition, 0L);
   }
 
-  /** Forgets the batches that end before {@code offset}. */
+  /** Forgets the batches that end before {@code offset}, except the last one. */
   void forgetBatches(int partition, long offset) {
-    getBatchesByLastOffset(partition).headMap(offset).clear();
+    NavigableMap<Long, BatchId> batches = getBatchesByLastOffset(partition);
+    Long lastOffset = batches.lowerKey(offset);
+    if (lastOffset != null) batches.headMap(lastOffset).clear();
   }
 
   private NavigableMap<Long, BatchId> getBatchesByLastOffset(int partition) {

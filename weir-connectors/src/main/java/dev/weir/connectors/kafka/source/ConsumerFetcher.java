@@ -191,7 +191,7 @@ final class ConsumerFetcher extends Fetcher {
     consumer.assign(assignedPartitions);
     for (PartitionQueue queue : addedQueues) {
       ReadPosition position = queue.getFetchPosition();
-      consumedBatches.forgetBatches(position.getPartition(), Long.MAX_VALUE);
+      consumedBatches.resetPartition(position);
       Optional<Integer> leaderEpoch =
           Optional.of(position.getLeaderEpoch()).filter(epoch -> epoch != KafkaPosition.NO_EPOCH);
       consumer.seek(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares saved offsets with the log of the current leader.
@@ -58,24 +59,46 @@ final class DivergenceCheck {
   private void verifyBatch(
       TopicMetadata metadata, ReadPosition position, long offset, BatchId expected)
       throws IOException {
-    if (expected.checksum() == BatchId.NO_CHECKSUM) return;
+    Map<Long, OpenTransactions.Transaction> openTransactions =
+        expected.openTransactions().transactionsByProducerId();
+    if (expected.checksum() == BatchId.NO_CHECKSUM && openTransactions.isEmpty()) return;
     String topicName = position.getTopicName();
     int partition = position.getPartition();
-    TopicInspector.PrecedingBatch batch =
-        inspector.fetchPrecedingBatch(metadata, partition, offset);
-    BatchId actual = batch.id();
-    if (actual.checksum() == BatchId.NO_CHECKSUM) return;
-    if (actual.checksum() != expected.checksum())
+    BatchId actual = inspector.identifyPrecedingBatch(metadata, partition, offset);
+    if (expected.checksum() != BatchId.NO_CHECKSUM
+        && actual.checksum() != BatchId.NO_CHECKSUM
+        && actual.checksum() != expected.checksum())
       throw InputFailures.createTruncated(topicName, partition, offset);
     Set<Long> expectedIds = expected.abortedProducerIds();
     Set<Long> actualIds = actual.abortedProducerIds();
-    if (expectedIds == null || actualIds == null) return;
     // Each replica's compaction forgets an aborted transaction once it has none of its batches.
-    boolean hasChanged =
-        position.mayBeCompacted()
-            ? actualIds.contains(batch.producerId()) != expectedIds.contains(batch.producerId())
-            : !actualIds.equals(expectedIds);
-    if (hasChanged) throw InputFailures.createChangedOutcome(topicName, partition, offset);
+    if (!position.mayBeCompacted()
+        && expectedIds != null
+        && actualIds != null
+        && !actualIds.equals(expectedIds))
+      throw InputFailures.createChangedOutcome(topicName, partition, offset);
+    for (var entry : openTransactions.entrySet()) {
+      if (hasOtherOutcome(metadata, partition, entry.getKey(), entry.getValue(), actualIds))
+        throw InputFailures.createChangedOutcome(topicName, partition, offset);
+    }
+  }
+
+  /** {@code abortedIds} are those at the position, or null if compaction has removed its batch. */
+  private boolean hasOtherOutcome(
+      TopicMetadata metadata,
+      int partition,
+      long producerId,
+      OpenTransactions.Transaction transaction,
+      @Nullable Set<Long> abortedIds)
+      throws IOException {
+    if (abortedIds != null && abortedIds.contains(producerId)) return !transaction.isAborted();
+    if (abortedIds != null && !transaction.isAborted()) return false;
+    TopicInspector.PrecedingBatch first =
+        inspector.fetchPrecedingBatch(metadata, partition, transaction.nextOffset());
+    Set<Long> firstAbortedIds = first.id().abortedProducerIds();
+    return first.producerId() == producerId
+        && firstAbortedIds != null
+        && firstAbortedIds.contains(producerId) != transaction.isAborted();
   }
 
   /** Halts if a new leader lacks a record below the end offset of a bounded position. */

@@ -30,7 +30,7 @@ record KafkaPosition(
   /** The format and its version. The cluster id is last, because it may be any text. */
   private static final String FORMAT_TAG = "kafka3";
 
-  /** Version 2 lacks the two fields after the tag: the aborted producers of both batches. */
+  /** Version 2 lacks the two fields after the tag: the transactions around both batches. */
   private static final String SECOND_FORMAT_TAG = "kafka2";
 
   /** Version 1 also lacks the next three: both checksums, and the end's epoch. */
@@ -70,7 +70,10 @@ record KafkaPosition(
           position.partition(),
           position.offset(),
           new BatchId(
-              Integer.parseInt(fields[6]), Long.parseLong(fields[3]), parseProducers(fields[1])),
+              Integer.parseInt(fields[6]),
+              Long.parseLong(fields[3]),
+              parseProducers(fields[1].split("/", 2)[0]),
+              OpenTransactions.parseTransactions(fields[1])),
           endOffset < 0 ? NO_END : endOffset,
           Integer.parseInt(fields[8]),
           new BatchId(
@@ -85,7 +88,8 @@ record KafkaPosition(
         String.join(
             " ",
             FORMAT_TAG,
-            formatProducers(lastBatch.abortedProducerIds()),
+            formatProducers(lastBatch.abortedProducerIds())
+                + lastBatch.openTransactions().formatTransactions(),
             formatProducers(endBatch.abortedProducerIds()),
             Long.toString(lastBatch.checksum()),
             Long.toString(endBatch.checksum()),

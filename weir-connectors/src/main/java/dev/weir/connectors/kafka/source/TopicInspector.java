@@ -365,7 +365,7 @@ final class TopicInspector {
                             + InputFailures.describeMissingBatch(offset - 1)));
     return batch.baseOffset() < offset
         ? new PrecedingBatch(
-            BatchId.identifyBatch(batch, AbortedTransactions.listTransactions(result)),
+            BatchId.identifyBatch(batch, AbortedTransactions.listTransactions(result), null),
             batch.producerId())
         : PrecedingBatch.UNKNOWN;
   }

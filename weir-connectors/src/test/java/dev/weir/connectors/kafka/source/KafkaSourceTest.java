@@ -23,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -389,25 +388,71 @@ final class KafkaSourceTest {
         new ReaderDriver(source, List.of(saved.withOffset(1, otherBatch).encodePosition(false)))) {
       assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
     }
-    // In a table, replicas may differ in the transactions of other batches by compaction alone.
-    Set<Long> moreIds = new HashSet<>(batch.abortedProducerIds());
-    moreIds.add(Long.MAX_VALUE);
-    try (ReaderDriver driver = openTable(readerName, saved, moreIds)) {
-      assertThat(driver.readRecords(0, 1)).containsExactly("1=value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"direct,true", "direct,false", "consumer,true", "consumer,false"})
+  void haltsTableIfTransactionBeforePositionHasAnotherOutcome(
+      String readerName, boolean isCommitted) throws Exception {
+    topic.createTopic(1);
+    Source<String> table = TestTopic.createTable(topic.getLocation(), readerName);
+    PartitionPosition read;
+    try (var first = topic.createProducer(Map.of("transactional.id", topic.name + "-1"));
+        var second = topic.createProducer(Map.of("transactional.id", topic.name + "-2"));
+        ReaderDriver driver = new ReaderDriver(table)) {
+      for (var producer : List.of(first, second)) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        topic.appendValues(producer, 0, List.of("value"));
+        if (producer.equals(first)) topic.appendValues(0, List.of("plain"));
+      }
+      if (isCommitted) first.commitTransaction();
+      else first.abortTransaction();
+      driver.readToOffset(0, 2);
+      read = driver.reader.getPosition(0);
+      second.commitTransaction();
+      driver.readToOffset(0, 5);
+      assertThat(driver.reader.getPosition(0).details()).doesNotContain("/");
     }
-    if (isCommitted) return;
-    try (ReaderDriver driver = openTable(readerName, saved, Set.of())) {
-      assertHalts(() -> driver.readRecords(0, 1), "below offset=1 has another outcome");
+    TablePosition saved = TablePosition.decodePosition(read);
+    KafkaPosition position = KafkaPosition.decodePosition(saved.logPosition());
+    BatchId batch = position.lastBatch();
+    var open = batch.openTransactions().transactionsByProducerId();
+    assertThat(open.values()).containsExactly(new OpenTransactions.Transaction(1, !isCommitted));
+    long producerId = open.keySet().iterator().next();
+
+    // Replicas may differ in their aborted transactions by compaction alone.
+    var compacted =
+        Map.of(
+            producerId,
+            open.get(producerId),
+            Long.MAX_VALUE,
+            new OpenTransactions.Transaction(1, true));
+    try (ReaderDriver driver = openTable(table, position, Set.of(Long.MAX_VALUE), compacted)) {
+      assertThat(driver.readRecords(0, 1)).containsExactly("2=value");
+    }
+    var other = Map.of(producerId, new OpenTransactions.Transaction(1, isCommitted));
+    try (ReaderDriver driver =
+        openTable(table, position, isCommitted ? Set.of(producerId) : Set.of(), other)) {
+      assertHalts(() -> driver.readRecords(0, 1), "below offset=2 has another outcome");
     }
   }
 
-  private ReaderDriver openTable(String readerName, KafkaPosition saved, Set<Long> abortedIds)
+  private static ReaderDriver openTable(
+      Source<String> table,
+      KafkaPosition saved,
+      Set<Long> abortedIds,
+      Map<Long, OpenTransactions.Transaction> open)
       throws IOException {
-    BatchId batch = new BatchId(saved.leaderEpoch(), saved.lastBatch().checksum(), abortedIds);
+    BatchId batch =
+        new BatchId(
+            saved.leaderEpoch(),
+            saved.lastBatch().checksum(),
+            abortedIds,
+            new OpenTransactions(open));
     PartitionPosition position = saved.withOffset(saved.offset(), batch).encodePosition(false);
     return new ReaderDriver(
-        TestTopic.createTable(topic.getLocation(), readerName),
-        List.of(TablePosition.createStart(position, true).encodePosition(false)));
+        table, List.of(TablePosition.createStart(position, true).encodePosition(false)));
   }
 
   @Test
