@@ -12,6 +12,6 @@ A checkpoint could then save a watermark that makes the partition's records late
 **Rejected.** A majority of the in-sync replicas would not do: the fenced broker may be the only replica of the known partitions.
 
 **Cost.** While no worker reaches a majority of the listed brokers, output whose watermark has advanced waits, and a resume or upgrade fails. With two brokers, that lasts until Kafka has noticed the failure of one.
-Brokers answer from their own copy of the metadata, so the check still passes if a majority of them is cut off from the controller and no other broker answers. No test covers that.
+Brokers answer from their own copy of the metadata, so a majority that is cut off from the controller needed [a further rule](bug-stale-broker-confirms-itself.md).
 
 **Test.** `FencedBrokerInputTest.storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers`.

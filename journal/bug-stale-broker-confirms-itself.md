@@ -14,6 +14,10 @@ The controller's refusal by an ACL proves the link too. A cluster without that A
 
 **Cost.** While most replicas of a partition are down, a look-up takes two more round trips and up to 50 ms, and fails if the controller is down too.
 
-**Remains.** A majority of the brokers that is cut off from the controller hides a partition on a broker that Weir cannot reach. Asking the controller at every checkpoint would stop all output whenever it is down.
+**Added partitions.** A majority of the brokers that was cut off from the controller still hid a partition on a broker that Weir could not reach, and halted a job that had already read it.
+The conclusion that a topic or partition is absent now needs an answer from every listed broker and replica, or else the controller's confirmation. While one of them is silent, each such look-up takes two more round trips, and output waits if the controller is down too.
 
-**Test.** `FencedBrokerInputTest.storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers`, and `KafkaSourceFaultTest.findsEndsOfLeaderWhoseOnlyFollowerIsDown`.
+**Not decidable.** If every broker that Weir knows is cut off, and a new one joins and gets a partition, all answers equal those of a cluster whose controller is down (`kafka/cut-off-broker-hides-partition`).
+Only waiting covers both, which would stop every job with event time in each outage of the controller, although its brokers work.
+
+**Test.** `CutOffMajorityTest`, `FencedBrokerInputTest.storesNoOffsetAndReportsOutageWhileOnlyFencedBrokerAnswers`, and `KafkaSourceFaultTest.findsEndsOfLeaderWhoseOnlyFollowerIsDown`.

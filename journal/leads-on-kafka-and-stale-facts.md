@@ -7,6 +7,9 @@
 | A missing replica is missed for 5 to 8 s after a restart | [Fixed](bug-outage-counts-as-idle-time.md): an end without a look-up is in doubt |
 | A change stream removes the watermark from commit records | [True, and right](bug-change-stream-disables-idle-timeout.md) |
 | A sink pins another cluster at a retired address | [Fixed](bug-sink-pins-foreign-cluster.md) |
+| A stale majority halts a job whose partition it does not know | [Fixed](bug-stale-broker-confirms-itself.md) |
+| The direct reader takes a follower's compaction gaps for damage | No. Only tables accept gaps, and they read from leaders. For a stream, the leader then decides |
+| A follower that starts after the final commit never ends | [Fixed](bug-follower-never-closes-last-windows.md) |
 
 ## A mirror that loses or repeats records
 

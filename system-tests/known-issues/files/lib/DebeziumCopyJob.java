@@ -3,21 +3,16 @@ import dev.weir.api.DebeziumFormats;
 import dev.weir.api.Job;
 import dev.weir.api.JobArguments;
 import dev.weir.api.Pipeline;
-import dev.weir.api.sink.RowFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a Debezium table to the stream "rows". The parameter "form" selects a change stream with
- * the key "id", one with the key "id" and "line", or a reference table that is looked up for "ids".
+ * the key "id", or one with the key "id" and "line".
  */
 public final class DebeziumCopyJob implements Job {
   record Item(@Nullable String note) {}
 
   record LineKey(long id, long line) {}
-
-  record Request(long id) {}
-
-  record Match(long id, @Nullable String note) {}
 
   @Override
   public String getName() {
@@ -34,20 +29,7 @@ public final class DebeziumCopyJob implements Job {
       return pipeline;
     }
     var source = Connectors.createTableSource(arguments, "input", DebeziumFormats.createFormat("id", Long.class, Item.class));
-    if (form.equals("changes")) {
-      pipeline.readChanges("input", source, Long.class, Item.class).writeChanges("rows", "id");
-      return pipeline;
-    }
-    var items = pipeline.readKeyedTable("input", source, Long.class, Item.class);
-    pipeline
-        .readSource("ids", Connectors.createSource(arguments, "ids", Request.class))
-        .partitionByKey(Request::id, Long.class, Request.class)
-        .connectTable(items)
-        .<Match>applyFunction("match", _ -> (request, context) -> {
-          Item item = items.getRow(context);
-          if (item != null) context.emitRecord(new Match(request.id(), item.note()));
-        })
-        .writeAppends("rows", RowFormat.forRecord(Match.class));
+    pipeline.readChanges("input", source, Long.class, Item.class).writeChanges("rows", "id");
     return pipeline;
   }
 }

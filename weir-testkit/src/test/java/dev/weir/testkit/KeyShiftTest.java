@@ -89,7 +89,7 @@ final class KeyShiftTest {
 
   private static JobResult runJob(Form form, List<TableChange<Long, Item>> changes) {
     var input = TestInput.fromRecords(changes);
- return JobHarness.forPipeline(connectors -> buildPipeline(form, input, connectors)).runJob();
+    return JobHarness.forPipeline(connectors -> buildPipeline(form, input, connectors)).runJob();
   }
 
   private static Pipeline buildPipeline(

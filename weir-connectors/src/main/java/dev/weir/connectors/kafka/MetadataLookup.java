@@ -125,7 +125,8 @@ public final class MetadataLookup {
 
   /**
    * Like {@link #fetchConfirmed}, for the conclusion that a topic has no further partition. Its
-   * replicas may be any brokers, so it takes a majority of all brokers in place of the replicas.
+   * replicas may be any brokers, so it takes a majority of all brokers in place of the replicas,
+   * and a {@link ControllerCheck} unless all have answered: a single one may have the controller.
    */
   public MetadataResponse fetchFromBrokerMajority() throws IOException {
     needsBrokerMajority = true;
@@ -315,11 +316,12 @@ public final class MetadataLookup {
     }
     if (!hasUnknownTopic && !needsBrokerMajority) return Optional.empty();
     IntPredicate isSilent = id -> !answeringIds.contains(id);
+    List<Integer> silentIds = listKnownIds(newest).stream().filter(isSilent::test).toList();
     return findSilentHalf("brokers", listedIds, isSilent)
         .or(
             () ->
-                countsFencedBrokers
-                    ? findSilentHalf("known brokers", listKnownIds(newest), isSilent)
+                countsFencedBrokers && !silentIds.isEmpty()
+                    ? Optional.of("the brokers %s did not answer".formatted(silentIds))
                     : Optional.empty());
   }
 

@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -27,19 +28,26 @@ public final class FenceableCluster implements AutoCloseable {
 
   private final ServerSocket proxy = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
   private final Queue<Socket> proxySockets = new ConcurrentLinkedQueue<>();
-  private final List<Integer> ports = List.of(Ports.findFreePort(), Ports.findFreePort());
+  private final List<Integer> ports = new ArrayList<>();
   private final int controllerPort = Ports.findFreePort();
   private final KafkaCluster cluster;
   private boolean isCut;
 
   /** Starts the brokers, with additional broker {@code properties}. */
   public FenceableCluster(Path directory, Map<String, String> properties) throws IOException {
+    this(directory, properties, 2);
+  }
+
+  /** All brokers after broker 0 are fenced together. */
+  public FenceableCluster(Path directory, Map<String, String> properties, int brokerCount)
+      throws IOException {
+    while (ports.size() < brokerCount) ports.add(Ports.findFreePort());
     Thread.ofPlatform().daemon().start(this::acceptConnections);
     String proxyAddress = "127.0.0.1:" + proxy.getLocalPort();
     String controllerAddress = "127.0.0.1:" + controllerPort;
-    cluster =
+    KafkaCluster.Builder builder =
         KafkaCluster.createBuilder(directory)
-            .setBrokerCount(2)
+            .setBrokerCount(brokerCount)
             .addProperties(
                 Map.of(
                     "broker.session.timeout.ms", "6000",
@@ -54,19 +62,21 @@ public final class FenceableCluster implements AutoCloseable {
                     "listeners",
                     "PLAINTEXT://%s,CONTROLLER://%s".formatted(getAddress(0), controllerAddress),
                     "advertised.listeners",
-                    "PLAINTEXT://%s,CONTROLLER://%s".formatted(getAddress(0), proxyAddress)))
-            .addBrokerProperties(
-                1,
-                Map.of(
-                    "process.roles",
-                    "broker",
-                    "controller.quorum.voters",
-                    "0@" + proxyAddress,
-                    "listeners",
-                    "PLAINTEXT://" + getAddress(1),
-                    "advertised.listeners",
-                    "PLAINTEXT://" + getAddress(1)))
-            .start();
+                    "PLAINTEXT://%s,CONTROLLER://%s".formatted(getAddress(0), proxyAddress)));
+    for (int brokerId = 1; brokerId < brokerCount; brokerId++) {
+      builder.addBrokerProperties(
+          brokerId,
+          Map.of(
+              "process.roles",
+              "broker",
+              "controller.quorum.voters",
+              "0@" + proxyAddress,
+              "listeners",
+              "PLAINTEXT://" + getAddress(brokerId),
+              "advertised.listeners",
+              "PLAINTEXT://" + getAddress(brokerId)));
+    }
+    cluster = builder.start();
   }
 
   public KafkaCluster getCluster() {
@@ -96,7 +106,7 @@ public final class FenceableCluster implements AutoCloseable {
   /** Ends the cut, and waits until broker 0 lists broker 1 again. */
   public void unfenceBroker() throws Exception {
     setCut(false);
-    waitForBrokerCount(0, 2);
+    waitForBrokerCount(0, ports.size());
   }
 
   @Override

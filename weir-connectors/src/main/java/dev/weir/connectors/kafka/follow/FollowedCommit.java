@@ -23,13 +23,22 @@ import org.apache.kafka.common.TopicPartition;
  * @param watermark {@link EventTime#NO_CLOCK} if the record has none
  * @param isFinal whether the followed job has finished
  */
-record FollowedCommit(long watermark, boolean isFinal, Map<String, RowPosition> positions) {
+record FollowedCommit(
+    long checkpoint, long watermark, boolean isFinal, Map<String, RowPosition> positions) {
   static final String FORMAT_NAME = "commit-record";
 
   /** Returns the offset before which {@code partition} has the rows up to this commit. */
   long getRowEndOffset(TopicPartition partition) {
     RowPosition position = positions.get(partition.toString());
     return position == null ? 0 : position.rowEndOffset();
+  }
+
+  /**
+   * Returns the fewest rows that this commit's own transaction has written to {@code partition}.
+   */
+  long countWrittenRows(TopicPartition partition) {
+    RowPosition position = positions.get(partition.toString());
+    return position == null || !position.hasMarker() ? 0 : Math.max(1, position.rowCount());
   }
 
   /** Decodes the values of a commits topic. */
@@ -56,6 +65,7 @@ record FollowedCommit(long watermark, boolean isFinal, Map<String, RowPosition> 
       try {
         CommitRecord commit = CommitRecordJson.decodeCommit(json);
         return new FollowedCommit(
+            commit.checkpoint(),
             Objects.requireNonNullElse(commit.watermark(), EventTime.NO_CLOCK),
             commit.isFinal(),
             CommitFields.parseFields(json).positions());

@@ -48,6 +48,26 @@ final class FollowedOutputCheck {
     }
   }
 
+  /** Blocks. */
+  Optional<CommitEntry> readLastCommit() throws IOException {
+    try (RetryingClient client = new RetryingClient(commits, config)) {
+      return new CommitLog(client, commits.name()).findLastStableCommit();
+    }
+  }
+
+  /** Returns the offset of the last commit record, which must have {@code checkpoint}. Blocks. */
+  long findFinalOffset(long checkpoint) throws IOException {
+    return readLastCommit()
+        .filter(last -> last.commit().checkpoint() == checkpoint)
+        .filter(last -> last.commit().watermark() == null && !last.commit().finished().isEmpty())
+        .orElseThrow(
+            () ->
+                new JobHaltedException(
+                    "The last commit record in %s is not that of a job which has finished with final-checkpoint=%d. Correct or remove that option."
+                        .formatted(commits.name(), checkpoint)))
+        .offset();
+  }
+
   /** Only earlier records list a stream that the followed job has removed, and maybe only one. */
   private Optional<RowPosition> findLatestPosition(CommitLog log, CommitEntry last)
       throws IOException {

@@ -6,6 +6,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.SourceReader;
+import dev.weir.connectors.kafka.source.BackgroundCalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,30 @@ final class FollowingReader<T> implements SourceReader<T> {
   /** Bounds one read, because a commit record is much larger than a row. */
   private static final int MAX_COMMITS_PER_READ = 64;
 
+  private static final Duration SEARCH_INTERVAL = Duration.ofSeconds(1);
+
   private final String topicName;
+  private final RowEndSearch endSearch;
+  private final BackgroundCalls calls;
   private final SourceReader<T> rows;
   private final Map<Integer, CommitCursor> cursorsByPartition = new HashMap<>();
 
-  FollowingReader(String topicName, SourceReader<T> rows) {
+  /** The offset of a commit record that is final although it does not say so. */
+  private final long finalOffset;
+
+  FollowingReader(
+      String topicName,
+      long finalOffset,
+      RowEndSearch endSearch,
+      Runnable dataListener,
+      SourceReader<T> rows) {
+    this.endSearch = endSearch;
+    calls =
+        new BackgroundCalls(
+            dataListener,
+            failure ->
+                "Cannot follow Kafka topic %s: %s".formatted(topicName, failure.getMessage()));
+    this.finalOffset = finalOffset;
     this.topicName = topicName;
     this.rows = rows;
   }
@@ -47,6 +68,7 @@ final class FollowingReader<T> implements SourceReader<T> {
     long startOffset = rows.getPosition(partition).offset();
     for (int count = 0; count < MAX_COMMITS_PER_READ; count++) {
       if (cursor.commit == null) {
+        if (cursor.position.offset() > finalOffset) return ReadStatus.FINISHED;
         ReadStatus status = cursor.reader.readRecords(0, 1, cursor);
         if (cursor.commit == null) {
           // Passes trailing markers and no row, so that the position reaches the log's end.
@@ -56,22 +78,49 @@ final class FollowingReader<T> implements SourceReader<T> {
           return status;
         }
       }
-      long endOffset = cursor.commit.getRowEndOffset(new TopicPartition(topicName, partition));
+      TopicPartition topicPartition = new TopicPartition(topicName, partition);
+      long endOffset =
+          Math.max(cursor.commit.getRowEndOffset(topicPartition), cursor.foundEnd.offset());
       long offset = rows.getPosition(partition).offset();
       if (offset < endOffset) {
         if (offset - startOffset >= maxRecordCount) return ReadStatus.AVAILABLE;
         RowLimit<T> limit = new RowLimit<>(endOffset, consumer);
         ReadStatus status =
             rows.readRecords(partition, maxRecordCount - (int) (offset - startOffset), limit);
+        cursor.rowCount += limit.rowCount;
         if (!limit.isReached && rows.getPosition(partition).offset() < endOffset)
           return status == ReadStatus.AVAILABLE ? status : ReadStatus.FETCHING;
+      }
+      if (cursor.rowCount < cursor.commit.countWrittenRows(topicPartition)
+          && cursor.commit.checkpoint() >= cursor.foundEnd.nextCheckpoint()) {
+        if (!pollRowEnd(topicPartition, cursor, cursor.commit)) return ReadStatus.FETCHING;
+        continue;
       }
       if (cursor.commit.isFinal()) return ReadStatus.FINISHED;
       consumer.acceptClock(cursor.commit.watermark());
       cursor.commit = null;
+      cursor.rowCount = 0;
       cursor.position = cursor.reader.getPosition(0);
     }
     return ReadStatus.AVAILABLE;
+  }
+
+  /** Returns true once {@code cursor} has the end of a commit whose rows it has not all read. */
+  private boolean pollRowEnd(TopicPartition partition, CommitCursor cursor, FollowedCommit commit) {
+    Duration delay = Duration.ZERO;
+    if (cursor.search != null) {
+      if (!cursor.search.isDone()) return false;
+      Optional<RowEndSearch.RowEnd> end =
+          Objects.requireNonNull(BackgroundCalls.findResult(cursor.search));
+      cursor.search = null;
+      if (end.isPresent()) {
+        cursor.foundEnd = end.get();
+        return true;
+      }
+      delay = SEARCH_INTERVAL;
+    }
+    cursor.search = calls.startCall(delay, () -> endSearch.findRowEnd(partition, commit));
+    return false;
   }
 
   @Override
@@ -89,6 +138,7 @@ final class FollowingReader<T> implements SourceReader<T> {
   @Override
   public Optional<String> findOutage() {
     return rows.findOutage()
+        .or(calls::findOutage)
         .or(
             () ->
                 cursorsByPartition.values().stream()
@@ -98,7 +148,8 @@ final class FollowingReader<T> implements SourceReader<T> {
 
   @Override
   public Optional<Duration> findEndAge(int partition) {
-    return getCursor(partition).reader.findEndAge(0);
+    CommitCursor cursor = getCursor(partition);
+    return cursor.search == null ? cursor.reader.findEndAge(0) : Optional.empty();
   }
 
   @Override
@@ -108,6 +159,7 @@ final class FollowingReader<T> implements SourceReader<T> {
 
   @Override
   public void close() {
+    calls.close();
     rows.close();
     cursorsByPartition.values().forEach(cursor -> cursor.reader.close());
   }
@@ -121,6 +173,12 @@ final class FollowingReader<T> implements SourceReader<T> {
     final SourceReader<FollowedCommit> reader;
     PartitionPosition position;
     @Nullable FollowedCommit commit;
+
+    /** The rows that this reader has read for {@link #commit}. */
+    long rowCount;
+
+    RowEndSearch.RowEnd foundEnd = new RowEndSearch.RowEnd(0, 0);
+    @Nullable CompletableFuture<Optional<RowEndSearch.RowEnd>> search;
 
     CommitCursor(SourceReader<FollowedCommit> reader) {
       this.reader = reader;
@@ -148,6 +206,7 @@ final class FollowingReader<T> implements SourceReader<T> {
     private final long endOffset;
     private final RecordConsumer<T> consumer;
     boolean isReached;
+    int rowCount;
 
     RowLimit(long endOffset, RecordConsumer<T> consumer) {
       this.endOffset = endOffset;
@@ -157,13 +216,18 @@ final class FollowingReader<T> implements SourceReader<T> {
     @Override
     public boolean acceptRecord(long offset, T record) {
       isReached = offset >= endOffset;
-      return !isReached && consumer.acceptRecord(offset, record);
+      return !isReached && countRow(consumer.acceptRecord(offset, record));
     }
 
     @Override
     public boolean acceptInvalidRecord(long offset, String detail) {
       isReached = offset >= endOffset;
-      return !isReached && consumer.acceptInvalidRecord(offset, detail);
+      return !isReached && countRow(consumer.acceptInvalidRecord(offset, detail));
+    }
+
+    private boolean countRow(boolean isConsumed) {
+      if (isConsumed) rowCount++;
+      return isConsumed;
     }
 
     @Override

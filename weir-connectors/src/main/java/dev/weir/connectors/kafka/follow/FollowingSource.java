@@ -7,6 +7,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.source.InputOptions;
 import dev.weir.connectors.kafka.source.KafkaSource;
 import java.io.IOException;
@@ -23,6 +24,8 @@ public final class FollowingSource<T> implements Source<T> {
   private final KafkaSource<T> rows;
   private final FollowedOutputCheck outputCheck;
   private final Source<FollowedCommit> commits;
+  private final Optional<Long> finalCheckpoint;
+  private final RowEndSearch endSearch;
 
   public FollowingSource(
       InputOptions options,
@@ -34,6 +37,8 @@ public final class FollowingSource<T> implements Source<T> {
     if (rows.isBounded()) throw options.createError("follow", "it cannot be used with --bounded");
     InputOptions commitOptions = options.createCommitOptions(FollowedCommit.FORMAT_NAME);
     commits = new KafkaSource<>(commitOptions, config, new FollowedCommit.Format(), arguments);
+    finalCheckpoint = options.findFinalCheckpoint();
+    endSearch = new RowEndSearch(commitOptions.getLocation(), config);
     outputCheck = new FollowedOutputCheck(commitOptions.getLocation(), config, topicName);
   }
 
@@ -52,13 +57,40 @@ public final class FollowingSource<T> implements Source<T> {
   public List<PartitionPosition> discoverPartitions(List<PartitionPosition> savedPositions)
       throws IOException {
     PartitionPosition commitStart =
-        commits.discoverPartitions(listEarliestCommit(savedPositions)).getFirst();
+        savedPositions.isEmpty()
+            ? findCommitStart()
+            : commits.discoverPartitions(listEarliestCommit(savedPositions)).getFirst();
     List<PartitionPosition> positions = new ArrayList<>(savedPositions);
     rows.discoverPartitions(listRowPositions(savedPositions)).stream()
         .skip(savedPositions.size())
         .forEach(start -> positions.add(new FollowPosition(start, commitStart).encodePosition()));
     outputCheck.checkTopic(rows.getTopicId(listRowPositions(positions).getFirst()));
     return positions;
+  }
+
+  /** It is not after a final commit record, which ends the partitions. */
+  private PartitionPosition findCommitStart() throws IOException {
+    PartitionPosition start = commits.discoverPartitions(List.of()).getFirst();
+    var _ = findFinalOffset();
+    if (start.offset() == 0) return start;
+    long offset =
+        outputCheck
+            .readLastCommit()
+            .filter(last -> last.commit().isFinal())
+            .map(CommitEntry::offset)
+            .orElse(start.offset());
+    if (offset >= start.offset()) return start;
+    return commits
+        .findStartPositions(
+            List.of(new PartitionPosition(0, start.offset(), false, start.details(), offset)))
+        .getFirst();
+  }
+
+  /** Returns the offset of the commit record that the option declares final, or the maximum. */
+  private long findFinalOffset() throws IOException {
+    return finalCheckpoint.isPresent()
+        ? outputCheck.findFinalOffset(finalCheckpoint.get())
+        : Long.MAX_VALUE;
   }
 
   @Override
@@ -84,7 +116,11 @@ public final class FollowingSource<T> implements Source<T> {
       throws IOException {
     FollowingReader<T> reader =
         new FollowingReader<>(
-            topicName, rows.openReader(listRowPositions(positions), dataListener));
+            topicName,
+            findFinalOffset(),
+            endSearch,
+            dataListener,
+            rows.openReader(listRowPositions(positions), dataListener));
     try {
       for (PartitionPosition position : positions) {
         PartitionPosition commit = FollowPosition.decodePosition(position).commits();

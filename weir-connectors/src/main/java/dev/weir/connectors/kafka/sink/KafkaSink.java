@@ -74,6 +74,7 @@ public final class KafkaSink implements Sink {
   private final BatchSizeLimit sizeLimit;
   private final ProducerTimeoutFactor timeoutFactor;
   private final TransactionTimeoutGuard timeoutGuard;
+  private final RequestedCommit requestedCommit;
 
   /** By stream, without those that have the defaults; null before {@link #withBindings}. */
   private final @Nullable Map<String, StreamBinding> bindings;
@@ -90,6 +91,7 @@ public final class KafkaSink implements Sink {
     sizeLimit = new BatchSizeLimit();
     timeoutFactor = new ProducerTimeoutFactor();
     timeoutGuard = new TransactionTimeoutGuard();
+    requestedCommit = new RequestedCommit();
     bindings = null;
   }
 
@@ -105,6 +107,7 @@ public final class KafkaSink implements Sink {
     sizeLimit = sink.sizeLimit;
     timeoutFactor = sink.timeoutFactor;
     timeoutGuard = sink.timeoutGuard;
+    requestedCommit = sink.requestedCommit;
   }
 
   @Override
@@ -279,7 +282,8 @@ public final class KafkaSink implements Sink {
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
     clusterSearch.pinCluster();
-    return KafkaSinkSession.openSession(settings, sizeLimit, timeoutFactor, timeoutGuard, context);
+    return KafkaSinkSession.openSession(
+        settings, sizeLimit, timeoutFactor, timeoutGuard, requestedCommit, context);
   }
 
   @Override

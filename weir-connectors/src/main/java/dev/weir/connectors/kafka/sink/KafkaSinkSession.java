@@ -25,6 +25,7 @@ import dev.weir.connectors.kafka.sink.commit.RowPosition;
 import dev.weir.connectors.kafka.sink.inspection.KeyCountCheck;
 import dev.weir.connectors.kafka.sink.inspection.OutputInspector;
 import dev.weir.connectors.kafka.sink.inspection.OutputState;
+import dev.weir.connectors.kafka.sink.inspection.SlowCommitCheck;
 import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
 import dev.weir.connectors.kafka.sink.transaction.TransactionCoordinatorClient;
 import dev.weir.connectors.kafka.sink.transaction.TransactionRecovery;
@@ -72,12 +73,7 @@ final class KafkaSinkSession implements SinkSession {
   /** The offsets that a commit takes: the record and the transaction marker. */
   private static final int OFFSETS_PER_COMMIT = 2;
 
-  /** Rows that expire within this time after their commit are lost to most consumers anyway. */
-  private static final Duration MAX_UNCHECKED_COMMIT_TIME = Duration.ofSeconds(1);
-
   static final Duration SYNC_CHECK_PERIOD = Duration.ofSeconds(3);
-  private static final String RETENTION_ADVICE =
-      "Raise the topic's retention above the time and size of a publication.";
 
   private final RetryingClient client;
   private final TransactionCoordinatorClient coordinator;
@@ -88,6 +84,7 @@ final class KafkaSinkSession implements SinkSession {
   private final OutputInspector inspector;
   private final SinkSettings settings;
   private final TransactionTimeoutGuard timeoutGuard;
+  private final RequestedCommit requestedCommit;
   private final SessionContext context;
   private final Optional<CommitRecord> lastCommitAtOpening;
   private OutputState state;
@@ -102,6 +99,7 @@ final class KafkaSinkSession implements SinkSession {
       Map<String, OutputTopic> topicsByStream,
       SinkSettings settings,
       TransactionTimeoutGuard timeoutGuard,
+      RequestedCommit requestedCommit,
       SessionContext context)
       throws IOException {
     this.client = client;
@@ -110,6 +108,7 @@ final class KafkaSinkSession implements SinkSession {
     this.topicsByStream = topicsByStream;
     this.settings = settings;
     this.timeoutGuard = timeoutGuard;
+    this.requestedCommit = requestedCommit;
     this.context = context;
     List<TopicPartition> rowPartitions = OutputTopics.listRowPartitions(topicsByStream);
     commitLog = new CommitLog(client, settings.getCommitsTopicName());
@@ -130,6 +129,7 @@ final class KafkaSinkSession implements SinkSession {
       BatchSizeLimit sizeLimit,
       ProducerTimeoutFactor timeoutFactor,
       TransactionTimeoutGuard timeoutGuard,
+      RequestedCommit requestedCommit,
       SessionContext context)
       throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
@@ -147,7 +147,7 @@ final class KafkaSinkSession implements SinkSession {
       writer = openWriter(settings, client, sizeLimit, timeoutFactor, coordinator, topics, context);
       context.checkEpoch();
       return new KafkaSinkSession(
-          client, coordinator, writer, topics, settings, timeoutGuard, context);
+          client, coordinator, writer, topics, settings, timeoutGuard, requestedCommit, context);
     } catch (IOException | RuntimeException exception) {
       if (writer != null) writer.close();
       client.close();
@@ -201,6 +201,7 @@ final class KafkaSinkSession implements SinkSession {
       plan =
           state.planTransaction(
               commit, rowCountsByPartition, context.mayBeCommitted(commit.checkpoint()), settings);
+      requestedCommit.checkRecordExists(commit, state);
     } catch (JobHaltedException halt) {
       // A write proves that the last commit record was not read from a deposed leader.
       writer.beginTransaction(List.of(COMMITS_SHARD));
@@ -276,15 +277,20 @@ final class KafkaSinkSession implements SinkSession {
     return recordOffset;
   }
 
-  private void checkRowsAfterSlowCommit() throws IOException {
-    Optional<String> deletion =
-        lossDetector.findDeletedRows(
-            new CommittedRecordReader(client)
-                .readStartOffsets(OutputTopics.listRowPartitions(topicsByStream)));
+  /** Checks the rows of the open transaction again, unless they existed just now. */
+  private Optional<String> findRowsDeletedSince(long checkNanos) throws IOException {
+    if (System.nanoTime() - checkNanos <= SlowCommitCheck.MAX_UNCHECKED_TIME.toNanos())
+      return Optional.empty();
+    return lossDetector.findDeletedRows(
+        new CommittedRecordReader(client)
+            .readStartOffsets(OutputTopics.listRowPartitions(topicsByStream)));
+  }
+
+  private static void checkNoDeletion(Optional<String> deletion) throws IOException {
     if (deletion.isPresent()) {
-      throw new JobHaltedException(
-          "%s, during their commit, so consumers may have missed them. %s A resume continues after those rows."
-              .formatted(deletion.get(), RETENTION_ADVICE));
+      throw new IOException(
+          deletion.get()
+              + ", before their commit. Raise the topic's retention above the time and size of a publication.");
     }
   }
 
@@ -399,10 +405,7 @@ final class KafkaSinkSession implements SinkSession {
               plan.missingRowCounts(),
               logs.ends(),
               coordinator::readProducerId);
-      Optional<String> deletion = lossDetector.findDeletedRows(logs.startOffsets());
-      if (deletion.isPresent()) {
-        throw new IOException(deletion.get() + ", before their commit. " + RETENTION_ADVICE);
-      }
+      checkNoDeletion(lossDetector.findDeletedRows(logs.startOffsets()));
       boolean hasOtherRecords = !prepared.sharedEndOffsets().isEmpty();
       if (hasOtherRecords) {
         OtherTransactions.awaitTransactions(
@@ -423,13 +426,17 @@ final class KafkaSinkSession implements SinkSession {
         recordOffset = state.lastCommit().orElseThrow().offset();
       }
       boolean hasWrites = plan.hasCommitRecord() || !plan.missingRowCounts().isEmpty();
+      checkNoDeletion(findRowsDeletedSince(checkNanos));
+      requestedCommit.recordRequest(commit);
       if (hasWrites) writer.commitTransaction();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
       inspector.confirmRows(entry, lossDetector.getRowEndOffsets());
-      if (System.nanoTime() - checkNanos > MAX_UNCHECKED_COMMIT_TIME.toNanos())
-        checkRowsAfterSlowCommit();
+      Optional<String> deletion = findRowsDeletedSince(checkNanos);
+      if (deletion.isPresent())
+        throw new JobHaltedException(
+            SlowCommitCheck.formatHaltMessage(deletion.get(), commit.checkpoint()));
       if (hasWrites) writer.advanceEpoch();
       state =
           OutputState.createComplete(

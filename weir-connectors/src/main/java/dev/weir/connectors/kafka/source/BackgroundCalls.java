@@ -4,27 +4,34 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the blocking calls of a reader outside its task's thread, until each succeeds. */
-final class BackgroundCalls implements AutoCloseable {
+public final class BackgroundCalls implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   @FunctionalInterface
-  interface Call<R> {
+  public interface Call<R> {
     R computeResult() throws IOException;
   }
 
   private final Runnable dataListener;
+  private final Function<IOException, String> outageDescriber;
   private volatile @Nullable String outage;
   private volatile boolean isClosed;
 
   BackgroundCalls(Runnable dataListener) {
+    this(dataListener, BackgroundCalls::describeOutage);
+  }
+
+  public BackgroundCalls(Runnable dataListener, Function<IOException, String> outageDescriber) {
+    this.outageDescriber = outageDescriber;
     this.dataListener = dataListener;
   }
 
   /** Returns null while {@code call} is pending, and throws its failure. */
-  static <R> @Nullable R findResult(CompletableFuture<R> call) {
+  public static <R> @Nullable R findResult(CompletableFuture<R> call) {
     if (!call.isDone()) return null;
     if (call.isCompletedExceptionally() && call.exceptionNow() instanceof RuntimeException failure)
       throw failure;
@@ -36,7 +43,7 @@ final class BackgroundCalls implements AutoCloseable {
     return startCall(Duration.ZERO, call);
   }
 
-  <R> CompletableFuture<R> startCall(Duration firstDelay, Call<R> call) {
+  public <R> CompletableFuture<R> startCall(Duration firstDelay, Call<R> call) {
     CompletableFuture<R> result = new CompletableFuture<>();
     runAction(
         () -> {
@@ -59,7 +66,7 @@ final class BackgroundCalls implements AutoCloseable {
     Thread.ofPlatform().daemon().name("weir-kafka-table").start(action);
   }
 
-  Optional<String> findOutage() {
+  public Optional<String> findOutage() {
     return Optional.ofNullable(outage);
   }
 
@@ -75,7 +82,7 @@ final class BackgroundCalls implements AutoCloseable {
       result.complete(value);
       return true;
     } catch (IOException exception) {
-      outage = describeOutage(exception);
+      outage = outageDescriber.apply(exception);
       return false;
     }
   }

@@ -30,6 +30,7 @@ public final class InputOptions {
           "start",
           "group",
           "follow",
+          "final-checkpoint",
           "format",
           "key-format",
           "message-index",
@@ -63,6 +64,8 @@ public final class InputOptions {
       }
       if (valuesByName.put(pair[0], pair[1]) != null) throw createError(pair[0], "it is repeated");
     }
+    if (findFinalCheckpoint().isPresent() && !followsCommits())
+      throw createError("final-checkpoint", "it needs the option follow");
   }
 
   /** Returns the options that {@link RecordDecoding} saves, in a fixed order. */
@@ -92,6 +95,16 @@ public final class InputOptions {
                 prefix,
                 formatName,
                 valuesByName.getOrDefault("start", "earliest")));
+  }
+
+  /** Returns the checkpoint with which the followed job is declared to have finished. */
+  public Optional<Long> findFinalCheckpoint() {
+    return findOption(
+        "final-checkpoint",
+        text -> {
+          if (!text.matches("\\d{1,18}")) throw new IllegalArgumentException("expected a number");
+          return Long.valueOf(text);
+        });
   }
 
   public KafkaLocation getLocation() {

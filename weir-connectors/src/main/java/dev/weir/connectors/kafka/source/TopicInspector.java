@@ -122,19 +122,26 @@ final class TopicInspector {
       MetadataResponse response =
           client.fetchConfirmedMetadata(List.of(topicName), REQUEST_TIMEOUT);
       TopicMetadata metadata = parseMetadata(response, positions, null);
-      String mismatch =
-          metadata == null ? describeMissingTopic(positions) : findMismatch(metadata, positions);
-      if (metadata != null && mismatch == null) {
+      if (metadata != null && findMismatch(metadata, positions) == null) {
         MetadataCache.PROCESS.addEntry(location, metadata, MonotonicTime.INSTANCE.milliseconds());
         return metadata;
       }
       long nowMillis = MonotonicTime.INSTANCE.milliseconds();
       deadlineMillis = Math.min(deadlineMillis, nowMillis + PROPAGATION_TIMEOUT_MILLIS);
-      if (nowMillis >= deadlineMillis) {
-        throw new JobHaltedException(Objects.requireNonNull(mismatch));
-      }
+      if (nowMillis >= deadlineMillis) throw confirmMismatch(positions);
       waitBeforeRetry();
     }
+  }
+
+  /** The replicas of the partitions that a stale broker knows say nothing about the others. */
+  private JobHaltedException confirmMismatch(List<KafkaPosition> positions) throws IOException {
+    MetadataResponse response =
+        new MetadataLookup(client, List.of(topicName), REQUEST_TIMEOUT).fetchFromBrokerMajority();
+    TopicMetadata metadata = parseMetadata(response, positions, null);
+    String mismatch =
+        metadata == null ? describeMissingTopic(positions) : findMismatch(metadata, positions);
+    if (mismatch != null) return new JobHaltedException(mismatch);
+    throw new IOException("The brokers of %s differ in the topic's metadata".formatted(location));
   }
 
   /**

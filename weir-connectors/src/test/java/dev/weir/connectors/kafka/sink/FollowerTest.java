@@ -47,6 +47,23 @@ final class FollowerTest {
 
   @Test
   void endsEachPartitionAfterTheRowsOfTheFinalCommit() throws Exception {
+    TestOutput output = createFinishedOutput(/* isFinal= */ true);
+    assertThat(readToEnd(createFollower(output))).hasSameSizeAs(output.readTopic("rows"));
+    assertThat(readToEnd(createFollower(output, "&start=latest"))).isEmpty();
+  }
+
+  @Test
+  void endsAtCommitThatOptionDeclaresFinal() throws Exception {
+    TestOutput output = createFinishedOutput(/* isFinal= */ false);
+    assertThat(readToEnd(createFollower(output, "&final-checkpoint=2")))
+        .hasSameSizeAs(output.readTopic("rows"));
+    assertThat(readToEnd(createFollower(output, "&final-checkpoint=2&start=latest"))).isEmpty();
+    assertThatThrownBy(() -> readToEnd(createFollower(output, "&final-checkpoint=1")))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("final-checkpoint=1");
+  }
+
+  private static TestOutput createFinishedOutput(boolean isFinal) throws Exception {
     TestOutput output = createOutput();
     output.publishInNewSession(1);
     try (SinkSession session = output.openSession(1)) {
@@ -63,12 +80,15 @@ final class FollowerTest {
               null,
               List.of(),
               List.of(),
-              true);
+              isFinal);
       SinkTransaction transaction = session.beginTransaction(last, TestOutput.ROW_COUNTS);
       transaction.writeShards(output.stageShards(2));
       transaction.commitTransaction();
     }
-    Source<Row> source = createFollower(output);
+    return output;
+  }
+
+  private static List<Row> readToEnd(Source<Row> source) throws Exception {
     List<PartitionPosition> positions = source.discoverPartitions(List.of());
     RowCollector collector = new RowCollector();
     try (SourceReader<Row> reader = source.openReader(positions, () -> {})) {
@@ -76,7 +96,7 @@ final class FollowerTest {
         TestOutput.waitUntil(
             () -> reader.readRecords(start.partition(), 10_000, collector) == ReadStatus.FINISHED);
     }
-    assertThat(collector.rows).hasSameSizeAs(output.readTopic("rows"));
+    return collector.rows;
   }
 
   @Test
@@ -132,16 +152,21 @@ final class FollowerTest {
   }
 
   private static Source<Row> createFollower(TestOutput output) {
+    return createFollower(output, "");
+  }
+
+  private static Source<Row> createFollower(TestOutput output, String options) {
     return new KafkaConnectorFactory()
         .createSource(
-            "kafka://%s/%2$s.rows?follow=%2$s"
-                .formatted(cluster.getBootstrapServers(), output.prefix),
+            "kafka://%s/%2$s.rows?follow=%2$s%3$s"
+                .formatted(cluster.getBootstrapServers(), output.prefix, options),
             InputFormat.forRecord(Row.class),
             new JobArguments(Map.of()));
   }
 
-  private static final class RowCollector implements RecordConsumer<Row> {
+  static final class RowCollector implements RecordConsumer<Row> {
     final List<Row> rows = new ArrayList<>();
+    final List<Long> rowCountsAtClocks = new ArrayList<>();
 
     @Override
     public boolean acceptRecord(long offset, Row row) {
@@ -154,6 +179,8 @@ final class FollowerTest {
     }
 
     @Override
-    public void acceptClock(long clock) {}
+    public void acceptClock(long clock) {
+      rowCountsAtClocks.add((long) rows.size());
+    }
   }
 }

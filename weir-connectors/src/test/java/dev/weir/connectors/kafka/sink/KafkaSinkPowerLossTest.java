@@ -93,6 +93,22 @@ class KafkaSinkPowerLossTest {
   }
 
   @Test
+  void haltsOnceIfKafkaLosesWholeCommitThatThisProcessHasRequested() throws IOException {
+    output.keepSink();
+    try (SinkSession session = output.openSession(1)) {
+      output.publishCheckpoint(session, 1);
+      Map<Path, Long> logSizes = logs.readLogSizes(TRANSACTION_LOG, output.prefix);
+      output.publishCheckpoint(session, 2);
+      logs.restartWithLogSizes(logSizes);
+    }
+    assertThatThrownBy(() -> output.publishInNewSession(2))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("consumers may have read its rows");
+    output.publishInNewSession(2);
+    output.assertPublished(1, 2);
+  }
+
+  @Test
   void repeatsNoRowsWhoseCommitRecordWasLost() throws IOException {
     loseSecondCommitRecord();
     assertSecondCheckpointHalts();

@@ -47,6 +47,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -494,25 +495,61 @@ class KafkaSinkTest {
   }
 
   @Test
-  void haltsIfKafkaDeletesRowsDuringSlowCommit() throws Exception {
+  void commitsNoRowsThatKafkaDeletesDuringSlowWriteOfCommitRecord() throws Exception {
     TestOutput output = createPreparedOutput("direct");
     try (SinkSession session = output.openSession(1)) {
       SinkTransaction transaction = output.writeCheckpoint(session, 1, TestOutput.SHARD_COUNT);
       // The commit record is the only write between the check of the rows and the commit.
       proxy.setProduceResponder(
           _ -> {
-            deleteFirstRow(output);
-            CompletableFuture.runAsync(
-                    () -> {}, CompletableFuture.delayedExecutor(1_100, TimeUnit.MILLISECONDS))
-                .join();
+            deleteFirstRowAndWait(output);
             return null;
           });
       assertThatThrownBy(transaction::commitTransaction)
-          .isInstanceOf(JobHaltedException.class)
-          .hasMessageContaining("consumers may have missed them");
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("before their commit");
     } finally {
       proxy.setProduceResponder(null);
     }
+    output.publishInNewSession(1);
+    output.assertPublished(1);
+  }
+
+  @Test
+  void haltsIfKafkaDeletesRowsDuringSlowCommit() throws Exception {
+    TestOutput output = createPreparedOutput("direct");
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, TestOutput.SHARD_COUNT);
+      var _ =
+          proxy
+              .injectFault(ApiKeys.END_TXN, RequestProxy.Fault.DROP_REQUEST)
+              .thenRun(() -> deleteFirstRowAndWait(output));
+      assertThatThrownBy(transaction::commitTransaction)
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining("consumers may have missed them");
+    }
+
+    // The next session knows only what Kafka has, like one after a kill.
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.isLastCommitPartial()).isTrue();
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 1))
+          .isInstanceOf(JobHaltedException.class)
+          .hasMessageContaining("--accept-lost-rows 1");
+    }
+    output.flags.put("accept-lost-rows", "1");
+    try (SinkSession session = output.openSession(1)) {
+      assertThat(session.isLastCommitPartial()).isFalse();
+    }
+    // A checkpoint that is recorded as published is not questioned.
+    output.flags.remove("accept-lost-rows");
+    output.publishInNewSession(2);
+  }
+
+  private static void deleteFirstRowAndWait(TestOutput output) {
+    deleteFirstRow(output);
+    CompletableFuture.runAsync(
+            () -> {}, CompletableFuture.delayedExecutor(1_100, TimeUnit.MILLISECONDS))
+        .join();
   }
 
   @Test

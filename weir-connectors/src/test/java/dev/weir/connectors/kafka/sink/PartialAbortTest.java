@@ -17,6 +17,10 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.Sink;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.api.source.InputFormat;
+import dev.weir.api.source.PartitionPosition;
+import dev.weir.api.source.Source;
+import dev.weir.api.source.SourceReader;
 import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.KafkaConnectorFactory;
 import dev.weir.connectors.kafka.sink.format.KeyFormat;
@@ -34,6 +38,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -92,6 +97,46 @@ class PartialAbortTest extends TransactionLogFixture {
     output.assertPublished(1);
     output.publishInNewSession(2);
     output.assertPublished(1, 2);
+  }
+
+  @Test
+  void followerReadsRepairedRowsBeforeTheirClock() throws Exception {
+    TestOutput output = createOutput("followed", "direct");
+    commitWithAbortedPartitions(output, 0);
+    Source<FollowerTest.Row> source =
+        new KafkaConnectorFactory()
+            .createSource(
+                "kafka://%s/%2$s.rows?follow=%2$s"
+                    .formatted(cluster.getBootstrapServers(), output.prefix),
+                InputFormat.forRecord(FollowerTest.Row.class),
+                new JobArguments(Map.of()));
+    FollowerTest.RowCollector collector = new FollowerTest.RowCollector();
+    PartitionPosition position = source.discoverPartitions(List.of()).getFirst();
+    try (SourceReader<FollowerTest.Row> reader = source.openReader(List.of(position), () -> {})) {
+      readUntil(reader, 100, collector, () -> reader.getPosition(0).offset() >= SHARD_ROW_COUNT);
+      publishNextCheckpoint(output);
+      readUntil(reader, 100, collector, () -> !collector.rows.isEmpty());
+      position = reader.getPosition(0);
+    }
+    // The second reader starts within the repaired rows.
+    output.publishInNewSession(2);
+    try (SourceReader<FollowerTest.Row> reader = source.openReader(List.of(position), () -> {})) {
+      readUntil(reader, 10_000, collector, () -> collector.rowCountsAtClocks.size() == 2);
+    }
+    assertThat(collector.rowCountsAtClocks).containsExactly(SHARD_ROW_COUNT, 2 * SHARD_ROW_COUNT);
+  }
+
+  private static void readUntil(
+      SourceReader<FollowerTest.Row> reader,
+      int maxRecordCount,
+      FollowerTest.RowCollector collector,
+      BooleanSupplier condition)
+      throws Exception {
+    TestOutput.waitUntil(
+        () -> {
+          var _ = reader.readRecords(0, maxRecordCount, collector);
+          return condition.getAsBoolean();
+        });
   }
 
   /** The expired records of the earlier producer could have held all rows of a checkpoint. */

@@ -30,6 +30,10 @@ public final class CommitLog {
     partition = new TopicPartition(topicName, 0);
   }
 
+  public TopicPartition getPartition() {
+    return partition;
+  }
+
   public long readEndOffset(IsolationLevel isolation) throws IOException {
     return reader.readEndOffset(partition, isolation);
   }

@@ -25,6 +25,7 @@ public final class OutputInspector {
   private final CommittedRecordReader reader;
   private final CommitLog commitLog;
   private final EvidenceReader evidenceReader;
+  private final List<TopicPartition> rowPartitions;
 
   public OutputInspector(
       RetryingClient client,
@@ -32,6 +33,7 @@ public final class OutputInspector {
       List<TopicPartition> rowPartitions,
       Map<TopicPartition, Long> startOffsets) {
     this.client = client;
+    this.rowPartitions = rowPartitions;
     reader = new CommittedRecordReader(client);
     this.commitLog = commitLog;
     evidenceReader = new EvidenceReader(client, commitLog, rowPartitions, startOffsets);
@@ -69,7 +71,13 @@ public final class OutputInspector {
         lastEntry.isEmpty()
             || (nextEvidence.hasOffsets()
                 && !commitLog.hasAllRecordsAfter(lastEntry.get(), endOffset, settings.isSynced()));
-    return new OutputState(endOffset, lastEntry, lastEvidence, nextEvidence, mayHaveLostRecord);
+    List<TopicPartition> expiredPartitions =
+        lastEntry.isEmpty()
+            ? List.of()
+            : SlowCommitCheck.findDeletedRows(
+                reader, commitLog.getPartition(), rowPartitions, lastEntry.get(), endOffset);
+    return new OutputState(
+        endOffset, lastEntry, lastEvidence, nextEvidence, mayHaveLostRecord, expiredPartitions);
   }
 
   /**

@@ -8,10 +8,12 @@ import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
 import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Decision;
 import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -23,13 +25,16 @@ import org.apache.kafka.common.TopicPartition;
  * @param nextEvidence for the checkpoint that follows it
  * @param mayHaveLostRecord whether rows of that checkpoint may be committed although the commits
  *     topic has no record of it
+ * @param expiredPartitions those whose rows of {@code lastCommit} may have been deleted before that
+ *     commit; see {@link SlowCommitCheck}
  */
 public record OutputState(
     long endOffset,
     Optional<CommitEntry> lastCommit,
     PublicationEvidence lastEvidence,
     PublicationEvidence nextEvidence,
-    boolean mayHaveLostRecord) {
+    boolean mayHaveLostRecord,
+    List<TopicPartition> expiredPartitions) {
   /** Once a checkpoint is recorded as published, retention may delete its rows. */
   static final Set<Verdict> PUBLISHED_VERDICTS = Set.of(Verdict.PRESENT, Verdict.UNKNOWN);
 
@@ -54,7 +59,8 @@ public record OutputState(
         Optional.of(lastCommit),
         PublicationEvidence.EMPTY,
         PublicationEvidence.EMPTY,
-        /* mayHaveLostRecord= */ false);
+        /* mayHaveLostRecord= */ false,
+        List.of());
   }
 
   /** Returns whether an aborted commit record of the job follows {@code lastCommit}. */
@@ -62,9 +68,16 @@ public record OutputState(
     return !nextEvidence.abortedEntries().isEmpty();
   }
 
+  /** Returns whether the commits topic has a record of that checkpoint, even an aborted one. */
+  public boolean hasCommitRecord(CommitRecord commit) {
+    return Stream.concat(lastCommit.stream(), nextEvidence.abortedEntries().stream())
+        .anyMatch(entry -> entry.hasSameCheckpoint(commit));
+  }
+
   public boolean isLastCommitPartial() {
-    return lastEvidence.decideVisibleEntry().values().stream()
-        .anyMatch(decision -> decision.verdict() != Verdict.PRESENT);
+    return !expiredPartitions.isEmpty()
+        || lastEvidence.decideVisibleEntry().values().stream()
+            .anyMatch(decision -> decision.verdict() != Verdict.PRESENT);
   }
 
   /**
@@ -80,6 +93,7 @@ public record OutputState(
     boolean isRecorded = lastCommit.filter(entry -> entry.hasSameCheckpoint(commit)).isPresent();
     Map<TopicPartition, Long> missingRowCounts = new HashMap<>();
     if (isRecorded) {
+      checkNotExpired();
       checkNoLaterRows(commit, Map.of());
     } else {
       checkLastRows(PUBLISHED_VERDICTS);
@@ -126,11 +140,26 @@ public record OutputState(
    */
   public void checkComplete() {
     checkLastRows(Set.of(Verdict.PRESENT));
+    checkNotExpired();
     if (lastCommit.isEmpty()) return;
     // The next checkpoint's row counts are unknown, and a single row is the easiest to overlook.
     Map<TopicPartition, Long> rowCounts = new HashMap<>();
     nextEvidence.logs().keySet().forEach(partition -> rowCounts.put(partition, 1L));
     checkNoLaterRows(lastCommit.get().commit(), rowCounts);
+  }
+
+  /** Rows that the rule finds aborted or unknown are written again, or have their own halt. */
+  private void checkNotExpired() {
+    Map<TopicPartition, Decision> decisions = lastEvidence.decideVisibleEntry();
+    for (TopicPartition partition : expiredPartitions) {
+      Decision decision = decisions.get(partition);
+      if (decision != null && decision.verdict() != Verdict.PRESENT) continue;
+      throw new JobHaltedException(
+          SlowCommitCheck.formatHaltMessage(
+              "Kafka has deleted rows of checkpoint %d in partition %s"
+                  .formatted(getLastCheckpoint(), partition),
+              getLastCheckpoint()));
+    }
   }
 
   private void checkLastRows(Set<Verdict> acceptedVerdicts) {
