@@ -67,8 +67,13 @@ record RowEndSearch(KafkaLocation commits, KafkaClientConfig config) {
 
     @Override
     public boolean matchesBatch(RecordBatch batch, boolean isVisible) {
-      if (CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT))
-        return producer != null && producer.isEndedBy(ProducerIdentity.readIdentity(batch));
+      if (batch.isControlBatch()) {
+        if (producer == null || producer.id() != batch.producerId()) return false;
+        // Only the first marker counts: a commit marker may follow an administrator's abort.
+        boolean isOwn = producer.isEndedBy(ProducerIdentity.readIdentity(batch));
+        producer = null;
+        return isOwn && CommittedRecordReader.isMarker(batch, ControlRecordType.COMMIT);
+      }
       OptionalLong rowCheckpoint =
           isVisible ? RecordEncoder.readCheckpoint(batch) : OptionalLong.empty();
       if (rowCheckpoint.orElse(0) > checkpoint) {
