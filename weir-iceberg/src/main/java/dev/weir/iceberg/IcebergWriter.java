@@ -3,6 +3,7 @@ package dev.weir.iceberg;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
+import dev.weir.connectors.chunk.DecodingLimit;
 import dev.weir.connectors.chunk.TypedRowReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Table;
-import org.jspecify.annotations.Nullable;
 
 /** Writes shards as files that no table refers to yet. It therefore needs no fence. */
 final class IcebergWriter implements ShardWriter {
@@ -20,6 +20,7 @@ final class IcebergWriter implements ShardWriter {
 
   private final IcebergCatalog catalog;
   private final Map<String, Table> tables = new ConcurrentHashMap<>();
+  private final DecodingLimit decodingLimit = new DecodingLimit();
   private volatile TransactionHandle handle;
 
   /** Creates a writer whose {@link #close} closes {@code catalog}. */
@@ -30,7 +31,7 @@ final class IcebergWriter implements ShardWriter {
 
   @Override
   public int getMaxConcurrency() {
-    return MAX_CONCURRENCY;
+    return DecodingLimit.limitThreadCount(MAX_CONCURRENCY);
   }
 
   @Override
@@ -50,21 +51,26 @@ final class IcebergWriter implements ShardWriter {
         new TransactionFiles(
             tables.computeIfAbsent(shard.stream(), catalog::loadTable), handle.directory());
     List<ContentFile<?>> finishedFiles = new ArrayList<>();
-    TypedRowReader rows = readChunk(chunks);
-    while (rows != null) {
-      try (ShardFiles files =
-          new ShardFiles(catalog, directory, handle, shard, rows.getSchema(), finishedFiles)) {
-        for (; rows != null && rows.getSchema().equals(files.getSchema()); rows = readChunk(chunks))
+    ShardFiles files = null;
+    try {
+      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+        try (var _ = decodingLimit.reserveChunk(chunk)) {
+          TypedRowReader rows = new TypedRowReader(chunk);
+          if (files == null || !rows.getSchema().equals(files.getSchema())) {
+            if (files != null) files.finishFiles();
+            files =
+                new ShardFiles(catalog, directory, handle, shard, rows.getSchema(), finishedFiles);
+          }
           files.writeRows(rows);
-        files.finishFiles();
+        }
+      }
+      if (files != null) files.finishFiles();
+    } catch (Throwable failure) {
+      try (ShardFiles _ = files) {
+        throw failure;
       }
     }
     directory.writeFileList(shard.index(), finishedFiles);
-  }
-
-  private static @Nullable TypedRowReader readChunk(ChunkIterator chunks) throws IOException {
-    byte[] chunk = chunks.readChunk();
-    return chunk == null ? null : new TypedRowReader(chunk);
   }
 
   @Override

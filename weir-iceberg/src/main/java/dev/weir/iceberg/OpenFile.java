@@ -50,6 +50,10 @@ final class OpenFile implements Closeable {
     return writer.getByteCount();
   }
 
+  boolean isFooterFull() {
+    return writer.isFooterFull();
+  }
+
   /** Makes the file durable, and returns its description for a manifest. */
   ContentFile<?> finishFile(StructLike partition) throws IOException {
     ParquetMetadata footer = writer.finishFile();
@@ -103,6 +107,7 @@ final class OpenFile implements Closeable {
 
   @Override
   public void close() throws IOException {
+    writer.close();
     stream.close();
   }
 }

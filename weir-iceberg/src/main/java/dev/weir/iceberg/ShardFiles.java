@@ -1,5 +1,7 @@
 package dev.weir.iceberg;
 
+import dev.weir.api.codec.ByteArrayInput;
+import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.ChunkEncoder;
 import dev.weir.api.sink.Column;
@@ -7,21 +9,25 @@ import dev.weir.api.sink.RowFormat;
 import dev.weir.api.sink.Shard;
 import dev.weir.connectors.chunk.TypedRowReader;
 import dev.weir.connectors.chunk.TypedRowWriter;
+import dev.weir.connectors.parquet.BufferReservation;
 import dev.weir.connectors.parquet.ParquetColumn;
 import dev.weir.connectors.parquet.ParquetValues;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a shard's rows of one schema into files, by partition. An upsert is a row in a data file
@@ -29,15 +35,18 @@ import org.jspecify.annotations.Nullable;
  * is only the latter.
  *
  * <p>An open Parquet file needs much heap, so only the first partitions are written at once. The
- * rows of the others wait as chunks, and each of those partitions still gets few files.
+ * rows of the others wait as chunks: on the heap while they have a reservation, and then in a
+ * temporary file. If that cannot be written, those partitions get more files.
  */
 final class ShardFiles implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardFiles.class);
+
   private static final int MAX_OPEN_PARTITION_COUNT = 2;
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** The heap that a partition's encoder needs besides its rows. */
-  private static final int ENCODER_BYTES = 2 << 10;
+  private static final int ENCODER_BYTES = 4 << 10;
 
   private final TransactionFiles directory;
   private final Shard shard;
@@ -51,7 +60,11 @@ final class ShardFiles implements Closeable {
   private final Map<List<@Nullable Object>, Partition> partitions = new LinkedHashMap<>();
   private @Nullable Partition lastPartition;
   private int fileCount;
+  private final BufferReservation reservation = new BufferReservation();
   private long bufferedBytes;
+  private long nextCheckedBytes;
+  private @Nullable ChunkFile chunkFile;
+  private boolean hasSpillFailed;
 
   /** Adds each file that it has finished to {@code finishedFiles}. */
   ShardFiles(
@@ -104,7 +117,7 @@ final class ShardFiles implements Closeable {
       Partition partition = getPartition(partitioner.computePartition(row));
       if (partition.isBuffered) {
         partition.bufferRow(row);
-        if (bufferedBytes > MAX_BUFFERED_BYTES) finishLargestBuffers();
+        if (bufferedBytes >= nextCheckedBytes) limitBuffers();
       } else {
         partition.writeRow(row);
       }
@@ -113,12 +126,20 @@ final class ShardFiles implements Closeable {
 
   void finishFiles() throws IOException {
     for (Partition partition : partitions.values()) partition.finishFiles();
+    close();
   }
 
   /** Releases the files that were not finished. */
   @Override
   public void close() throws IOException {
-    for (Partition partition : partitions.values()) partition.close();
+    reservation.close();
+    // Each partition has a reservation to release, even if the file of another one fails.
+    List<Closeable> resources = new ArrayList<>(partitions.values());
+    if (chunkFile != null) resources.add(chunkFile);
+    try (CloseableGroup group = new CloseableGroup()) {
+      group.setSuppressCloseFailure(true);
+      resources.forEach(group::addCloseable);
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The partitioner repeats its list.
@@ -131,20 +152,30 @@ final class ShardFiles implements Closeable {
     return lastPartition;
   }
 
-  private void finishLargestBuffers() throws IOException {
-    while (bufferedBytes > MAX_BUFFERED_BYTES / 2) {
-      Partition largest =
-          Collections.max(
-              partitions.values(), Comparator.comparingLong(partition -> partition.byteCount));
-      largest.finishFiles();
-      partitions.remove(largest.values);
+  private void limitBuffers() throws IOException {
+    if (reservation.updateSize(bufferedBytes) || bufferedBytes > MAX_BUFFERED_BYTES) {
+      long targetBytes = bufferedBytes / 2;
+      List<Partition> largestFirst =
+          partitions.values().stream()
+              .filter(partition -> partition.byteCount > 0)
+              .sorted(Comparator.comparingLong(partition -> -partition.byteCount))
+              .toList();
+      for (Partition partition : largestFirst) {
+        if (bufferedBytes <= targetBytes) break;
+        if (hasSpillFailed || !partition.trySpillChunks()) partition.finishFiles();
+      }
+      var _ = reservation.updateSize(bufferedBytes);
     }
-    lastPartition = null;
+    nextCheckedBytes = bufferedBytes + CHUNK_BYTES;
   }
 
   private final class Partition implements Closeable {
     private final boolean isBuffered;
     private final List<byte[]> chunks = new ArrayList<>();
+
+    /** Varints with the offsets in {@link #chunkFile} of the chunks before {@link #chunks}. */
+    private final ByteArrayOutput spilledOffsets = new ByteArrayOutput(0);
+
     private List<@Nullable Object> values = List.of();
     private @Nullable ChunkEncoder<ColumnValues> encoder;
     private long byteCount;
@@ -160,10 +191,14 @@ final class ShardFiles implements Closeable {
         if (deleteFile == null) deleteFile = openFile(keyColumns, true);
         deleteFile.writeRow(row);
       }
-      if (format.isDelete(row)) return;
-      if (dataFile == null) dataFile = openFile(columns, false);
-      dataFile.writeRow(row);
-      if (dataFile.getByteCount() >= targetFileBytes) finishOpenFiles();
+      if (!format.isDelete(row)) {
+        if (dataFile == null) dataFile = openFile(columns, false);
+        dataFile.writeRow(row);
+      }
+      if ((deleteFile != null && deleteFile.isFooterFull())
+          || (dataFile != null
+              && (dataFile.isFooterFull() || dataFile.getByteCount() >= targetFileBytes)))
+        finishOpenFiles();
     }
 
     void bufferRow(ColumnValues row) {
@@ -186,16 +221,50 @@ final class ShardFiles implements Closeable {
       bufferedBytes += count;
     }
 
+    /** Moves the buffered rows to {@link #chunkFile}, or returns false and keeps them. */
+    boolean trySpillChunks() {
+      finishChunk();
+      int previousLength = spilledOffsets.getLength();
+      try {
+        if (chunkFile == null) chunkFile = new ChunkFile();
+        for (byte[] chunk : chunks) spilledOffsets.writeVarLong(chunkFile.appendChunk(chunk));
+      } catch (IOException failure) {
+        LOG.warn(
+            "Cannot write to java.io.tmpdir, so {} gets smaller files: {}",
+            shard,
+            failure.toString());
+        spilledOffsets.truncateTo(previousLength);
+        hasSpillFailed = true;
+        return false;
+      }
+      clearChunks();
+      return true;
+    }
+
     void finishFiles() throws IOException {
+      ByteArrayInput offsets = new ByteArrayInput(spilledOffsets.getArray());
+      while (offsets.getPosition() < spilledOffsets.getLength())
+        writeChunk(Objects.requireNonNull(chunkFile).readChunk(offsets.readVarLong()));
+      spilledOffsets.truncateTo(0);
+      finishChunk();
+      for (byte[] chunk : chunks) writeChunk(chunk);
+      clearChunks();
+      finishOpenFiles();
+    }
+
+    private void writeChunk(byte[] chunk) throws IOException {
+      for (TypedRowReader rows = new TypedRowReader(chunk); rows.hasRows(); )
+        writeRow(rows.readRow());
+    }
+
+    private void finishChunk() {
       if (encoder != null) chunks.add(encoder.finishChunk());
       encoder = null;
-      for (byte[] chunk : chunks) {
-        for (TypedRowReader rows = new TypedRowReader(chunk); rows.hasRows(); )
-          writeRow(rows.readRow());
-      }
+    }
+
+    private void clearChunks() {
       chunks.clear();
       addBytes(-byteCount);
-      finishOpenFiles();
     }
 
     private OpenFile openFile(List<ParquetColumn> fileColumns, boolean isDeleteFile)

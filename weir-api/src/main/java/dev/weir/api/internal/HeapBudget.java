@@ -27,7 +27,13 @@ public enum HeapBudget {
   TABLE(32, 3),
 
   /** The lists that order the earliest timers. */
-  TIMER_LISTS(32, 1);
+  TIMER_LISTS(32, 1),
+
+  /** The staged chunks that sinks are decoding. */
+  DECODED_CHUNKS(64, 1),
+
+  /** Parquet's row groups, and the rows that wait for a file of their Iceberg partition. */
+  FILE_BUFFERS(32, 1);
 
   private static final long RESERVED_BYTES = 32 << 20;
 

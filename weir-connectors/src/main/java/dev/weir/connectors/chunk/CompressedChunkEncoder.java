@@ -41,6 +41,13 @@ public final class CompressedChunkEncoder<T> implements ChunkEncoder<T> {
     this.rowWriter = rowWriter;
   }
 
+  /** Returns the size of the rows of {@code chunk}, or 0 if it has another format. */
+  public static int readUncompressedByteCount(byte[] chunk) {
+    return chunk.length < HEADER_BYTES || chunk[1] != FORMAT_VERSION
+        ? 0
+        : ByteBuffer.wrap(chunk).getInt(2);
+  }
+
   /** Returns the concatenated rows of {@code chunk}. */
   public static byte[] decompressChunk(Content content, byte[] chunk) {
     ByteBuffer header = ByteBuffer.wrap(chunk);

@@ -4,6 +4,7 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.chunk.DecodingLimit;
 import dev.weir.connectors.json.CommitRecordJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ final class DirectoryTransaction implements SinkTransaction {
   private final Path stagedDirectory;
   private final List<Path> streamDirectories;
   private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+  private final DecodingLimit decodingLimit = new DecodingLimit();
 
   DirectoryTransaction(
       OutputDirectory output,
@@ -68,7 +70,7 @@ final class DirectoryTransaction implements SinkTransaction {
 
   @Override
   public int getMaxConcurrency() {
-    return MAX_CONCURRENCY;
+    return DecodingLimit.limitThreadCount(MAX_CONCURRENCY);
   }
 
   @Override
@@ -82,7 +84,9 @@ final class DirectoryTransaction implements SinkTransaction {
         byte[] chunk = chunks.readChunk();
         isLoadingChunk = false;
         if (chunk == null) break;
-        writer.writeChunk(chunk);
+        try (var _ = decodingLimit.reserveChunk(chunk)) {
+          writer.writeChunk(chunk);
+        }
       }
       writer.syncFiles();
     } catch (IOException exception) {

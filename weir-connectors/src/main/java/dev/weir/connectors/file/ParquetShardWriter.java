@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a shard as one Parquet file, and begins another where an upgrade changes the columns. */
+/**
+ * Writes a shard as one Parquet file, and begins another where an upgrade changes the columns, or
+ * the footer is full.
+ */
 final class ParquetShardWriter implements ShardFormat.Writer {
   private record OpenFile(
       TypedRowReader.Schema schema, FileChannel channel, ParquetRowWriter writer) {}
@@ -27,7 +30,7 @@ final class ParquetShardWriter implements ShardFormat.Writer {
   @Override
   public void writeChunk(byte[] chunk) throws IOException {
     TypedRowReader rows = new TypedRowReader(chunk);
-    if (file == null || !file.schema().equals(rows.getSchema())) {
+    if (file == null || !file.schema().equals(rows.getSchema()) || file.writer().isFooterFull()) {
       syncFiles();
       file = openFile(rows.getSchema());
     }
@@ -55,7 +58,9 @@ final class ParquetShardWriter implements ShardFormat.Writer {
 
   @Override
   public void close() throws IOException {
-    if (file != null) file.channel().close();
+    if (file == null) return;
+    file.writer().close();
+    file.channel().close();
     file = null;
   }
 }

@@ -9,6 +9,7 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.chunk.CompressedChunkEncoder;
+import dev.weir.connectors.chunk.DecodingLimit;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -117,6 +118,7 @@ final class PostgresSession implements SinkSession {
     private final List<StreamTable> tables;
     private final Map<StreamTable, StreamTable.Definition> definitions;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+    private final DecodingLimit decodingLimit = new DecodingLimit();
 
     Transaction(Set<Shard> shards, Map<StreamTable, StreamTable.Definition> definitions) {
       this.definitions = definitions;
@@ -126,7 +128,7 @@ final class PostgresSession implements SinkSession {
 
     @Override
     public int getMaxConcurrency() {
-      return location.writerCount();
+      return DecodingLimit.limitThreadCount(location.writerCount());
     }
 
     @Override
@@ -189,7 +191,7 @@ final class PostgresSession implements SinkSession {
     }
 
     /** Copies about {@link #BATCH_BYTES}. Returns false if {@code chunks} has ended. */
-    private static boolean copyBatch(
+    private boolean copyBatch(
         Database database, StreamTable table, byte[] firstChunk, ChunkIterator chunks)
         throws SQLException, IOException {
       CopyIn copy = database.beginCopy(table.formatCopyStatement());
@@ -197,10 +199,12 @@ final class PostgresSession implements SinkSession {
       long byteCount = 0;
       byte[] chunk = firstChunk;
       while (chunk != null) {
-        byte[] rows =
-            table.convertTuples(CompressedChunkEncoder.decompressChunk(POSTGRES_COPY, chunk));
-        database.writeCopyData(copy, rows);
-        byteCount += rows.length;
+        try (var _ = decodingLimit.reserveChunk(chunk)) {
+          byte[] rows =
+              table.convertTuples(CompressedChunkEncoder.decompressChunk(POSTGRES_COPY, chunk));
+          database.writeCopyData(copy, rows);
+          byteCount += rows.length;
+        }
         if (byteCount >= BATCH_BYTES) break;
         chunk = chunks.readChunk();
       }

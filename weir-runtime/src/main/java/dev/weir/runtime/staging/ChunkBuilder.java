@@ -35,6 +35,11 @@ final class ChunkBuilder<T> {
 
   private static final int SPARSE_SHARD_COUNT = 4;
 
+  /** The heap of an encoder without rows: about 30 small objects, and its first buffers. */
+  private static final int ENCODER_BYTES = 3 << 10;
+
+  private static final int ENCODER_BYTES_PER_COLUMN = 96;
+
   private final EncoderFactory encoderFactory;
   private final OutputSchema<T> schema;
   private final long checkpoint;
@@ -87,6 +92,7 @@ final class ChunkBuilder<T> {
     if (encoder == null) {
       encoder = encoderFactory.createEncoder(schema, checkpoint);
       encoders[shard] = encoder;
+      byteCount += countEncoderBytes();
       chunkBytes = Math.clamp(BUFFER_BYTES / ++encoderCount, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
     encoder.appendRow(row);
@@ -99,7 +105,7 @@ final class ChunkBuilder<T> {
     return bufferedBytes >= chunkBytes ? finishChunk(shard) : 0;
   }
 
-  /** Returns the heap that the chunks and the encoders' buffers take. */
+  /** Returns the heap that the chunks and the encoders take. */
   long getByteCount() {
     return byteCount;
   }
@@ -113,8 +119,13 @@ final class ChunkBuilder<T> {
       byteCount -= bufferSizes[shard];
       bufferSizes[shard] = 0;
     }
+    byteCount -= encoderCount * countEncoderBytes();
     encoderCount = 0;
     return finishedBytes;
+  }
+
+  private long countEncoderBytes() {
+    return ENCODER_BYTES + (long) ENCODER_BYTES_PER_COLUMN * schema.format().columns().size();
   }
 
   /** Removes all rows, and returns their chunks. */

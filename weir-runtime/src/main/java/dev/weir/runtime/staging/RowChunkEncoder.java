@@ -45,7 +45,7 @@ final class RowChunkEncoder<T> implements ChunkEncoder<T> {
 
   @Override
   public int getBufferedByteCount() {
-    return rows.getLength();
+    return rows.getLength() + (checker == null ? 0 : checker.getBufferedByteCount());
   }
 
   @Override

@@ -33,6 +33,8 @@ public final class BatchBuilder implements AutoCloseable {
   /** Slightly below a power of two, so that a usual row does not double the buffer. */
   private static final int BLOCK_BYTES = 31 << 10;
 
+  private static final int MAX_SLICE_BYTES = 64 << 10;
+
   /** The most input that a compressor holds before it writes. */
   private static final int PENDING_BYTES = 192 << 10;
 
@@ -41,7 +43,7 @@ public final class BatchBuilder implements AutoCloseable {
   private final Compression compression;
   private final int targetBytes;
   private final int targetUncompressedBytes;
-  private final ByteArrayOutput block = new ByteArrayOutput(256);
+  private ByteArrayOutput block = new ByteArrayOutput(256);
   private final ByteBufferOutputStream batch = new ByteBufferOutputStream(256);
   private final OutputStream compressor;
   private int recordCount;
@@ -191,19 +193,26 @@ public final class BatchBuilder implements AutoCloseable {
     compressBlock();
     close();
     ByteBuffer bytes = batch.buffer().flip();
+    if (bytes.limit() < bytes.capacity() / 2)
+      bytes = ByteBuffer.allocate(bytes.limit()).put(bytes).flip();
     BatchFormat.writeHeader(bytes, compression.type(), recordCount);
     return bytes;
   }
 
   private void compressBlock() {
-    reserveBatchBytes(block.getLength());
     try {
-      compressor.write(block.getArray(), 0, block.getLength());
+      // A large record may compress well, so the batch grows only as needed.
+      for (int offset = 0; offset < block.getLength(); offset += MAX_SLICE_BYTES) {
+        int length = Math.min(MAX_SLICE_BYTES, block.getLength() - offset);
+        reserveBatchBytes(length);
+        compressor.write(block.getArray(), offset, length);
+      }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     addCompletedBytes(block.getLength());
-    block.truncateTo(0);
+    if (block.getLength() > MAX_SLICE_BYTES) block = new ByteArrayOutput(256);
+    else block.truncateTo(0);
   }
 
   private void addCompletedBytes(int byteCount) {

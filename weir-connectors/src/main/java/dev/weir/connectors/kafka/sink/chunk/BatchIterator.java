@@ -1,8 +1,10 @@
 package dev.weir.connectors.kafka.sink.chunk;
 
 import dev.weir.api.sink.ChunkIterator;
+import dev.weir.connectors.chunk.DecodingLimit;
 import dev.weir.connectors.kafka.NativeCodecs;
 import dev.weir.connectors.kafka.sink.client.OutputTopic;
+import dev.weir.connectors.kafka.sink.format.RecordFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -28,13 +30,19 @@ public final class BatchIterator {
   /** A bound on the headers of a batch and of its compressed stream. */
   private static final int MAX_HEADER_BYTES = 150;
 
+  /** A reservation waits for no broker, so all writers can share this. */
+  private static final DecodingLimit DECODING_LIMIT = new DecodingLimit();
+
   private final ChunkIterator chunks;
   private final OutputTopic topic;
   private final Compression compression;
   private final IntSupplier maxBatchBytes;
   private final ArrayDeque<ByteBuffer> readyBatches = new ArrayDeque<>();
   private byte @Nullable [] nextChunk;
+
+  /** Null unless a chunk has further rows. */
   private @Nullable StagedRowReader rows;
+
   private boolean isInputFinished;
 
   public BatchIterator(ChunkIterator chunks, OutputTopic topic, Compression compression) {
@@ -69,9 +77,15 @@ public final class BatchIterator {
     return !readyBatches.isEmpty() || hasInput();
   }
 
+  /** Returns the heap of the rows that it has decoded, but not returned. */
+  public long countHeldBytes() {
+    long byteCount = rows == null ? 0 : rows.getUncompressedByteCount();
+    for (ByteBuffer batch : readyBatches) byteCount += batch.capacity();
+    return byteCount;
+  }
+
   private boolean hasInput() throws IOException {
-    if (nextChunk == null && (rows == null || !rows.hasRows()) && !isInputFinished) {
-      rows = null;
+    if (nextChunk == null && rows == null && !isInputFinished) {
       nextChunk = chunks.readChunk();
       isInputFinished = nextChunk == null;
     }
@@ -84,9 +98,20 @@ public final class BatchIterator {
     if (chunk != null && BatchFormat.isBatchChunk(chunk)) {
       BatchFormat.readChunkRecords(topic.name(), chunk).forEach(builder::copyRecord);
     } else if (chunk != null) {
-      rows = new StagedRowReader(chunk);
+      RecordFormat.Chunk parsed = RecordFormat.parseChunk(chunk);
+      try (var _ = DECODING_LIMIT.reserveChunk(parsed.typedRows())) {
+        appendRows(new StagedRowReader(parsed), builder);
+      }
+    } else if (rows != null) {
+      try (var _ = DECODING_LIMIT.reserveRows(rows.getUncompressedByteCount())) {
+        appendRows(rows, builder);
+      }
     }
-    if (rows != null) rows.appendRecords(builder);
+  }
+
+  private void appendRows(StagedRowReader reader, BatchBuilder builder) {
+    reader.appendRecords(builder);
+    rows = reader.hasRows() ? reader : null;
   }
 
   /**

@@ -29,8 +29,7 @@ final class StagedRowReader {
   /** Null once the chunk has proved unsuitable for it. */
   private @Nullable Lz4RecordEncoder lz4Encoder;
 
-  StagedRowReader(byte[] chunk) {
-    RecordFormat.Chunk parsed = RecordFormat.parseChunk(chunk);
+  StagedRowReader(RecordFormat.Chunk parsed) {
     RecordFormat format = parsed.format();
     rows = new TypedRowReader(parsed.typedRows());
     JsonRowEncoder<ColumnValues> valueEncoder =
@@ -57,6 +56,10 @@ final class StagedRowReader {
         && !valueEncoder.hasFlags()
         && format.valueFormat() == ValueFormat.JSON)
       lz4Encoder = new Lz4RecordEncoder(encoder, valueEncoder, integerKeyIndex);
+  }
+
+  int getUncompressedByteCount() {
+    return rows.getUncompressedByteCount();
   }
 
   boolean hasRows() {

@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.sink.writer;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.chunk.DecodingLimit;
 import dev.weir.connectors.kafka.sink.client.OutputTopics;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import dev.weir.connectors.kafka.sink.client.RetryingClient;
@@ -20,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * broker handles the requests of one connection one at a time.
  */
 public final class BatchSender implements AutoCloseable {
-  static final int MAX_CONCURRENCY = 8;
+  static final int MAX_CONCURRENCY = DecodingLimit.limitThreadCount(8);
 
   /** A shard with more staged bytes needs several requests, so it gets a connection of its own. */
   private static final int MAX_GROUP_BYTES = 256 << 10;

@@ -69,6 +69,9 @@ final class ProducePipeline {
           MAX_UNACKNOWLEDGED_COUNT,
           DEDUPLICATED_COUNT);
 
+  /** Beyond this, only the first unfinished partition encodes further batches. */
+  private static final int MAX_HELD_BYTES = MAX_UNCONFIRMED_COUNT * BatchIterator.MAX_BATCH_BYTES;
+
   private final RetryingClient client;
   private final TransactionHandle transaction;
   private final Map<TopicPartition, PartitionQueue> queues = new LinkedHashMap<>();
@@ -110,6 +113,16 @@ final class ProducePipeline {
     PartitionQueue(Shard shard, BatchIterator batches) {
       this.shard = shard;
       this.batches = batches;
+    }
+
+    long countHeldBytes() {
+      long byteCount = batches.countHeldBytes();
+      for (ByteBuffer batch : unconfirmedBatches) byteCount += batch.capacity();
+      return byteCount;
+    }
+
+    boolean isFinished() {
+      return hasReadLastBatch && unconfirmedBatches.isEmpty();
     }
 
     boolean canReadBatch() {
@@ -197,7 +210,7 @@ final class ProducePipeline {
    */
   Map<Shard, Long> writeChunks() throws IOException {
     while (true) {
-      for (PartitionQueue queue : queues.values()) queue.readBatch();
+      readBatches();
       List<TopicPartition> partitions =
           listPartitions(queue -> !queue.unconfirmedBatches.isEmpty());
       if (partitions.isEmpty()) break;
@@ -211,6 +224,30 @@ final class ProducePipeline {
     Map<Shard, Long> firstOffsets = new HashMap<>();
     queues.values().forEach(queue -> firstOffsets.put(queue.shard, queue.firstOffset));
     return firstOffsets;
+  }
+
+  private void readBatches() throws IOException {
+    long heldBytes = countHeldBytes();
+    boolean isFirstUnfinished = true;
+    for (PartitionQueue queue : queues.values()) {
+      if (!isFirstUnfinished && heldBytes >= MAX_HELD_BYTES) return;
+      heldBytes -= queue.countHeldBytes();
+      queue.readBatch();
+      heldBytes += queue.countHeldBytes();
+      isFirstUnfinished &= queue.isFinished();
+    }
+  }
+
+  /** Returns whether {@link #readBatches} would encode a batch. */
+  private boolean canReadBatches() {
+    return queues.values().stream()
+        .filter(queue -> !queue.isFinished())
+        .limit(countHeldBytes() < MAX_HELD_BYTES ? queues.size() : 1)
+        .anyMatch(PartitionQueue::canReadBatch);
+  }
+
+  private long countHeldBytes() {
+    return queues.values().stream().mapToLong(PartitionQueue::countHeldBytes).sum();
   }
 
   /** Returns the broker for which this pipeline has waited for most of its time. */
@@ -234,7 +271,7 @@ final class ProducePipeline {
       // A retry has had a response: the leaders' metadata, or an error code.
       if (isRetry) sizeLimit.recordResponse();
       isRetry = false;
-      if (queues.values().stream().anyMatch(PartitionQueue::canReadBatch)) {
+      if (canReadBatches()) {
         client.getBrokerClient().pollNetwork(0);
         return false;
       }
