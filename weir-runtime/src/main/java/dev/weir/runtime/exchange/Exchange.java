@@ -47,6 +47,7 @@ public final class Exchange {
   private final ExchangeLayout layout;
   private final Scheduler scheduler;
   private final Listener listener;
+  private final ReceiverLimits limits;
   private final Outboxes outboxes;
   private final SortedMap<Integer, Shuffle> shufflesByStage = new TreeMap<>();
   private final Map<String, Integer> peerIndexesById = new HashMap<>();
@@ -83,7 +84,8 @@ public final class Exchange {
     this.layout = layout;
     this.scheduler = scheduler;
     this.listener = listener;
-    outboxes = new Outboxes(layout, frameSender, listener);
+    limits = new ReceiverLimits(budget, layout.placement().workers().size());
+    outboxes = new Outboxes(layout, limits, frameSender, listener);
     for (WorkerAddress worker : layout.placement().workers())
       peerIndexesById.put(worker.instanceId(), peerIndexesById.size());
     receivedFrameCounts = new long[peerIndexesById.size()];
@@ -94,7 +96,7 @@ public final class Exchange {
       if (layout.upstreamStages().get(stage).isEmpty()) continue;
       shufflesByStage.put(
           stage,
-          new Shuffle(layout, stage, routes, budget, outboxes, scheduler::getNanos, listener));
+          new Shuffle(layout, stage, routes, limits, outboxes, scheduler::getNanos, listener));
     }
   }
 
@@ -207,6 +209,7 @@ public final class Exchange {
               .formatted(frame.sequenceNumber(), receivedFrameCounts[peerIndex]));
       return;
     }
+    limits.recordLimit(peerIndex, frame.heapLimitBytes());
     for (Envelope envelope : frame.envelopes()) {
       if (envelope.message() instanceof OrderStatus status) {
         orderFeedback.receiveStatus(envelope.hop(), peerIndex, status);

@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Encodes the messages of one attempt as a frame: the attempt, a sequence number, all message
- * headers, and then all batch contents. A packed batch is part of its header.
+ * Encodes the messages of one attempt as a frame: the attempt, a sequence number, the sender's heap
+ * limit, all message headers, and then all batch contents. A packed batch is part of its header.
  */
 public final class FrameCodec {
   private static final int BATCH = 0;
@@ -31,7 +31,8 @@ public final class FrameCodec {
   public record Envelope(int stage, int hop, ExchangeMessage message) {}
 
   /** A decoded frame. Batches that were not packed share the frame's array. */
-  public record Frame(AttemptId attempt, long sequenceNumber, List<Envelope> envelopes) {}
+  public record Frame(
+      AttemptId attempt, long sequenceNumber, long heapLimitBytes, List<Envelope> envelopes) {}
 
   private FrameCodec() {}
 
@@ -42,6 +43,7 @@ public final class FrameCodec {
     headers.writeString(frame.attempt().jobId());
     headers.writeVarLong(frame.attempt().epoch());
     headers.writeVarLong(frame.sequenceNumber());
+    headers.writeVarLong(frame.heapLimitBytes());
     List<ByteBuffer> parts = new ArrayList<>();
     BatchPacker packer = new BatchPacker();
     for (Envelope envelope : frame.envelopes()) {
@@ -120,6 +122,7 @@ public final class FrameCodec {
     int headersEnd = offset + input.readInt();
     AttemptId attempt = new AttemptId(readShortString(input), input.readVarLong());
     long sequenceNumber = input.readVarLong();
+    long heapLimitBytes = input.readVarLong();
     List<Envelope> envelopes = new ArrayList<>();
     int contentOffset = headersEnd;
     BatchPacker packer = new BatchPacker();
@@ -143,7 +146,7 @@ public final class FrameCodec {
       throw new IllegalArgumentException(
           "The frame has %d bytes, expected %d".formatted(bytes.length, contentOffset));
     }
-    return new Frame(attempt, sequenceNumber, envelopes);
+    return new Frame(attempt, sequenceNumber, heapLimitBytes, envelopes);
   }
 
   /**

@@ -1,12 +1,10 @@
 package dev.weir.runtime.exchange;
 
-import dev.weir.runtime.spill.BufferBudget;
-
 /**
- * Divides the bytes that a worker's heap can receive in one shuffle among its senders, because all
- * of them may send at once. On a grid, half is for the bytes that it relays.
+ * Divides the bytes that the smallest heap can receive in one shuffle among its senders, because
+ * all of them may send at once. On a grid, half is for the bytes that it relays.
  */
-record HeapShares(BufferBudget budget, Routes routes, int shuffleCount) {
+record HeapShares(ReceiverLimits limits, Routes routes, int shuffleCount) {
   private static final int WINDOWS_PER_HEAP_LIMIT = 4;
 
   /** The heap has room for the windows of this many shuffles. More shuffles divide that room. */
@@ -19,7 +17,7 @@ record HeapShares(BufferBudget budget, Routes routes, int shuffleCount) {
   /** Returns the bytes that a worker may have in flight to one other in {@code hop}. */
   long computePeerBytes(int hop) {
     return Math.clamp(
-        Math.min(MAX_WORKER_BYTES, budget.getLimitBytes() / WINDOWS_PER_HEAP_LIMIT)
+        Math.min(MAX_WORKER_BYTES, limits.getMinBytes() / WINDOWS_PER_HEAP_LIMIT)
             * MAX_FULL_WINDOW_COUNT
             / Math.max(MAX_FULL_WINDOW_COUNT, shuffleCount)
             / routes.countHops()

@@ -20,6 +20,7 @@ final class Outboxes {
   }
 
   private final ExchangeLayout layout;
+  private final ReceiverLimits limits;
   private final BiPredicate<String, Frame> frameSender;
   private final Exchange.Listener listener;
   private final List<Outbox> outboxes = new ArrayList<>();
@@ -29,8 +30,12 @@ final class Outboxes {
   private final BitSet duePeers = new BitSet();
 
   Outboxes(
-      ExchangeLayout layout, BiPredicate<String, Frame> frameSender, Exchange.Listener listener) {
+      ExchangeLayout layout,
+      ReceiverLimits limits,
+      BiPredicate<String, Frame> frameSender,
+      Exchange.Listener listener) {
     this.layout = layout;
+    this.limits = limits;
     this.frameSender = frameSender;
     this.listener = listener;
     layout.placement().workers().forEach(_ -> outboxes.add(new Outbox()));
@@ -40,6 +45,7 @@ final class Outboxes {
     Outbox outbox = outboxes.get(peerIndex);
     outbox.envelopes.add(envelope);
     if (envelope.message() instanceof Batch batch) {
+      limits.recordBatch(peerIndex);
       outbox.byteCount += batch.length();
       if (outbox.byteCount >= MAX_FRAME_BYTES) sendFrame(peerIndex);
     } else if (envelope.message() instanceof Progress progress && progress.isBarrier()) {
@@ -63,7 +69,9 @@ final class Outboxes {
 
   private void sendFrame(int peerIndex) {
     Outbox outbox = outboxes.get(peerIndex);
-    Frame frame = new Frame(layout.attempt(), outbox.sentFrameCount++, outbox.envelopes);
+    Frame frame =
+        new Frame(
+            layout.attempt(), outbox.sentFrameCount++, limits.getOwnBytes(), outbox.envelopes);
     outbox.envelopes = new ArrayList<>();
     outbox.byteCount = 0;
     peersWithBarrier.clear(peerIndex);

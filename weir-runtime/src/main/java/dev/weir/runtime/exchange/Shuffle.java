@@ -5,7 +5,6 @@ import dev.weir.runtime.exchange.ExchangeMessage.Credit;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import dev.weir.runtime.exchange.FrameCodec.Envelope;
 import dev.weir.runtime.platform.Timeline;
-import dev.weir.runtime.spill.BufferBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +53,7 @@ final class Shuffle {
       ExchangeLayout layout,
       int stage,
       Routes routes,
-      BufferBudget budget,
+      ReceiverLimits limits,
       Outboxes outboxes,
       LongSupplier clock,
       Exchange.Listener listener) {
@@ -86,7 +85,7 @@ final class Shuffle {
     drainRates = new DrainRate[localTasks.length];
     Arrays.setAll(drainRates, _ -> new DrainRate(policy, clock.getAsLong()));
     SendWindow window = new SendWindow(localTasks.length, routes, policy, clock.getAsLong());
-    HeapShares shares = new HeapShares(budget, routes, layout.countShuffles());
+    HeapShares shares = new HeapShares(limits, routes, layout.countShuffles());
     account =
         new SendAccount(
             junctions.getFirst(),

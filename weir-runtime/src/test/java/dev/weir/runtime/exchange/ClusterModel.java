@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -71,6 +72,11 @@ final class ClusterModel {
   private long triggeredCheckpoint;
 
   ClusterModel(Routes routes, int parallelism, long heapLimitBytes, long seed) {
+    this(routes, parallelism, _ -> heapLimitBytes, seed);
+  }
+
+  ClusterModel(
+      Routes routes, int parallelism, IntToLongFunction heapLimitBytesByWorker, long seed) {
     this.parallelism = parallelism;
     random = new SplittableRandom(seed);
     int workerCount = routes.workerCount();
@@ -87,7 +93,7 @@ final class ClusterModel {
           new Exchange(
               new ExchangeLayout(new AttemptId("job", 1), placement, worker, 1, upstreamStages),
               routes,
-              new BufferBudget(heapLimitBytes),
+              new BufferBudget(heapLimitBytesByWorker.applyAsLong(worker)),
               (peerId, frame) -> sendFrame(worker, Integer.parseInt(peerId), frame),
               createScheduler(worker),
               new TaskListener()));

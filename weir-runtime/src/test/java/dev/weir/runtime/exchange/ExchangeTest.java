@@ -205,6 +205,28 @@ class ExchangeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void boundsQueuedBytesByTheReceiversHeapLimit(int workerCount) {
+    long smallLimitBytes = 4 << 20;
+    ClusterModel model =
+        new ClusterModel(
+            Routes.createRoutes(workerCount),
+            workerCount,
+            worker -> worker == 0 ? smallLimitBytes : 1 << 30,
+            1);
+    model.recordBytes = 4 << 10;
+    model.latencyNanos = Duration.ofMillis(100).toNanos();
+    model.setCapacityPerTask(10_000);
+    model.setInputRate(UNLIMITED_RATE);
+    model.runFor(Duration.ofSeconds(5));
+    ClusterModel.Receiver smallReceiver = model.receivers.getFirst();
+    smallReceiver.recordsPerSecond = 1;
+    model.runFor(Duration.ofSeconds(2));
+
+    assertThat(model.maxQueuedBytes).isPositive().isLessThan(smallLimitBytes / 2);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 4, 40})
   void sendsRecordsAndWatermarksWithoutABarrier(int workerCount) {
     ClusterModel model = createModel(workerCount, workerCount);

@@ -92,7 +92,7 @@ class FrameCodecTest {
   private static Frame wrapBatch(Batch batch) {
     Envelope envelope = new Envelope(1, 0, batch);
     return new Frame(
-        new AttemptId("job", 1), 7, List.of(envelope, new Envelope(1, 0, new Credit(5, 6, 7))));
+        new AttemptId("job", 1), 7, 8, List.of(envelope, new Envelope(1, 0, new Credit(5, 6, 7))));
   }
 
   /** Returns records with several bases, after some bytes that are not part of the batch. */
@@ -121,6 +121,7 @@ class FrameCodecTest {
   private static Frame createFrame(SplittableRandom random) {
     return new Frame(
         new AttemptId("job-" + random.nextInt(), createCount(random)),
+        createCount(random),
         createCount(random),
         Stream.generate(
                 () -> new Envelope(random.nextInt(4), random.nextInt(2), createMessage(random)))
