@@ -10,6 +10,6 @@ Found by the independent test of files and types.
 
 **Rejected.** One budget of 16 MiB for a call: `FileSourceTest` expects a call to read a few oversized lines.
 
-**Cost.** Up to 16 MiB are read twice. Each unclosed quote in a gzip file still decompresses it again, but holds up only that partition.
+**Cost.** Up to 16 MiB are read twice. A gzip file needed [another fix](bug-gzip-stray-quotes-quadratic.md).
 
 **Test.** `FileMisreadTest.returnsDuringSearchForDistantRecord`.

@@ -5,17 +5,42 @@ import dev.weir.connectors.text.ByteSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decompressed text of a gzip file. A read at an earlier position decompresses from the start.
- * The JDK's decompressor is unsuitable, because it takes a damaged member header for the end.
+ * The decompressed text of a gzip file. The JDK's decompressor is unsuitable, because it takes a
+ * damaged member header for the end.
+ *
+ * <p>A read continues the nearest decompressor before its position, or starts another. The search
+ * for a closing quote leaves one behind, which serves the return from a later search. The file is
+ * thus decompressed a few times in all, instead of once for each search.
  */
 final class GzipSource implements ByteSource {
+  private static final int MAX_DECOMPRESSOR_COUNT = 8;
+
+  /** A decompressor before this position is cheaper to replace than to keep. */
+  private static final int MIN_KEPT_POSITION = 1 << 20;
+
+  /** Limits the decompressors of the process that are not a file's only one. */
+  private static final Semaphore EXTRA_DECOMPRESSORS = new Semaphore(256);
+
+  private static final class Decompressor {
+    final InputStream text;
+    long position;
+
+    Decompressor(InputStream text) {
+      this.text = text;
+    }
+  }
+
   private final InputFile file;
-  private @Nullable InputStream text;
-  private long textPosition;
+  private final List<Decompressor> decompressors = new ArrayList<>(1);
 
   GzipSource(InputFile file) {
     this.file = file;
@@ -24,14 +49,15 @@ final class GzipSource implements ByteSource {
   @Override
   public int readBytes(long position, byte[] target, int offset, int length) throws IOException {
     try {
-      InputStream stream = text != null && position >= textPosition ? text : openStream();
-      while (textPosition < position) {
-        long skippedCount = stream.skip(position - textPosition);
+      Decompressor nearest = findNearest(position);
+      if (nearest == null) nearest = openDecompressor();
+      while (nearest.position < position) {
+        long skippedCount = nearest.text.skip(position - nearest.position);
         if (skippedCount == 0) return 0;
-        textPosition += skippedCount;
+        nearest.position += skippedCount;
       }
-      int count = stream.readNBytes(target, offset, length);
-      textPosition += count;
+      int count = nearest.text.readNBytes(target, offset, length);
+      nearest.position += count;
       return count;
     } catch (UncheckedIOException exception) {
       releaseResources();
@@ -50,24 +76,57 @@ final class GzipSource implements ByteSource {
   }
 
   @Override
+  public long countSkippedBytes(long position) {
+    Decompressor nearest = findNearest(position);
+    return nearest == null ? position : position - nearest.position;
+  }
+
+  @Override
   public void releaseResources() {
+    while (!decompressors.isEmpty()) closeDecompressor(decompressors.getLast());
+  }
+
+  private @Nullable Decompressor findNearest(long position) {
+    Decompressor nearest = null;
+    for (Decompressor candidate : decompressors) {
+      if (candidate.position <= position
+          && (nearest == null || candidate.position > nearest.position)) nearest = candidate;
+    }
+    return nearest;
+  }
+
+  private Decompressor openDecompressor() throws IOException {
+    Decompressor opened =
+        new Decompressor(
+            GzipCompressorInputStream.builder()
+                .setInputStream(new CompressedStream())
+                .setDecompressConcatenated(true)
+                .get());
+    if (decompressors.isEmpty()) {
+      decompressors.add(opened);
+      return opened;
+    }
+    Decompressor farthest =
+        Collections.max(decompressors, Comparator.comparingLong(other -> other.position));
+    if (farthest.position >= MIN_KEPT_POSITION
+        && decompressors.size() < MAX_DECOMPRESSOR_COUNT
+        && EXTRA_DECOMPRESSORS.tryAcquire()) {
+      decompressors.add(opened);
+    } else {
+      decompressors.set(decompressors.indexOf(farthest), opened);
+      farthest.text.close();
+    }
+    return opened;
+  }
+
+  private void closeDecompressor(Decompressor decompressor) {
+    decompressors.remove(decompressor);
+    if (!decompressors.isEmpty()) EXTRA_DECOMPRESSORS.release();
     try {
-      if (text != null) text.close();
-      text = null;
+      decompressor.text.close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-  }
-
-  private InputStream openStream() throws IOException {
-    releaseResources();
-    textPosition = 0;
-    text =
-        GzipCompressorInputStream.builder()
-            .setInputStream(new CompressedStream())
-            .setDecompressConcatenated(true)
-            .get();
-    return text;
   }
 
   /** Reports a failed read as unchecked, so that it is not taken for corrupt data. */

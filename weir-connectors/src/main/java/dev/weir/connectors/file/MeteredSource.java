@@ -12,7 +12,6 @@ final class MeteredSource implements ByteSource {
 
   private final ByteSource source;
   private long remainingBytes = Long.MAX_VALUE;
-  private long nextPosition;
   private volatile boolean isCancelled;
 
   MeteredSource(ByteSource source) {
@@ -34,12 +33,10 @@ final class MeteredSource implements ByteSource {
 
   @Override
   public int readBytes(long position, byte[] target, int offset, int length) throws IOException {
-    long skippedBytes =
-        !isSequential() ? 0 : position >= nextPosition ? position - nextPosition : position;
+    long skippedBytes = source.countSkippedBytes(position);
     if (isCancelled || skippedBytes > remainingBytes - length) throw new LimitException();
     int count = source.readBytes(position, target, offset, length);
     remainingBytes -= skippedBytes + count;
-    nextPosition = position + count;
     return count;
   }
 
@@ -51,6 +48,5 @@ final class MeteredSource implements ByteSource {
   @Override
   public void releaseResources() {
     source.releaseResources();
-    nextPosition = 0;
   }
 }

@@ -16,6 +16,11 @@ public interface ByteSource {
     return false;
   }
 
+  /** Returns how many bytes a read at {@code position} would have to skip first. */
+  default long countSkippedBytes(long position) {
+    return 0;
+  }
+
   /** Does now what a read at {@code position} would have to do first. */
   default void seekTo(long position) throws IOException {
     readBytes(position, new byte[0], 0, 0);
