@@ -31,13 +31,17 @@ public final class WorkerOptions {
   /** The bit sets of row pages are on the heap, and take a 32nd of the pages' size. */
   private static final int STATE_BYTES_PER_HEAP_BYTE = 4;
 
+  /** Classes, compiled code, stacks and native buffers take this and a 16th of the memory. */
+  private static final long JVM_OVERHEAD_BYTES = 256 << 20;
+
   @Option(names = "--cores", paramLabel = "N", description = "Task threads. Default: all cores.")
   private int coreCount = Machine.getCoreCount();
 
   @Option(
       names = "--state-memory",
       paramLabel = "SIZE",
-      description = "Memory for state, at most 4 times the heap. Default: 40%% of the memory.")
+      description =
+          "Memory for state, at most 4 times the heap. Default: 40%% of the memory, or what the heap and the JVM leave.")
   private @Nullable ByteCount stateMemory;
 
   @Option(
@@ -62,9 +66,17 @@ public final class WorkerOptions {
     return Ranges.checkCoreCount("--cores", coreCount);
   }
 
+  static long computeDefaultStateBytes(long memoryBytes, long heapBytes) {
+    long freeBytes = memoryBytes - heapBytes - JVM_OVERHEAD_BYTES - memoryBytes / 16;
+    return Math.clamp(freeBytes, memoryBytes / 16, memoryBytes * 2 / 5);
+  }
+
   private long getStateMemoryBytes() {
     long limit = Runtime.getRuntime().maxMemory() * STATE_BYTES_PER_HEAP_BYTE;
-    if (stateMemory == null) return Math.min(limit, Machine.getMemoryBytes() * 2 / 5);
+    if (stateMemory == null)
+      return Math.min(
+          limit,
+          computeDefaultStateBytes(Machine.getMemoryBytes(), Runtime.getRuntime().maxMemory()));
     if (stateMemory.value() <= limit) return stateMemory.value();
     System.err.printf(
         "The state memory is limited to %s, which is %d times the heap; for more, raise -Xmx in WEIR_JAVA_OPTIONS%n",
