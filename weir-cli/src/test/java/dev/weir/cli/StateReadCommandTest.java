@@ -120,6 +120,11 @@ class StateReadCommandTest extends ProcessTest {
       response = sendRequest(http, response.headers().firstValue("Location").orElseThrow(), token);
     assertThat(Weir.JSON.readTree(response.body()).at("/value/bills")).hasSize(2);
     String url = response.uri().toString();
+    String longKey = "%C3%A4".repeat(2040);
+    HttpResponse<String> redirect =
+        sendRequest(http, leaderUrl + "/api/v1/jobs/meter/reads/meter?key=" + longKey, token);
+    assertThat(redirect.statusCode()).isEqualTo(307);
+    assertThat(redirect.headers().firstValue("Location").orElseThrow()).endsWith(longKey);
     String viewerToken = weir.runCommand("credentials token --directory cluster/credentials");
     for (String readUrl : List.of(url, leaderUrl + target)) {
       assertThat(sendRequest(http, readUrl, "wrong").statusCode()).isEqualTo(401);

@@ -45,6 +45,9 @@ public final class ApiServer implements AutoCloseable {
    */
   private static final int MAX_CONNECTION_COUNT = 1024;
 
+  /** Holds the longest key with every byte escaped, in a read and in its redirect. */
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -123,6 +126,9 @@ public final class ApiServer implements AutoCloseable {
   private static ServerConnector createConnector(
       Server server, HttpConfiguration http, Binding binding) {
     http.setSendServerVersion(false);
+    http.setRequestHeaderSize(MAX_HEADER_BYTES);
+    http.setResponseHeaderSize(MAX_HEADER_BYTES);
+    http.setMaxResponseHeaderSize(MAX_HEADER_BYTES);
     SslContextFactory.Server tls = null;
     if (binding.sslContext() != null) {
       tls = new SslContextFactory.Server();
