@@ -131,7 +131,7 @@ class MeterImportTest extends ProcessTest {
     }
     weir.tryCommand(RUN).assertFailure(4, "no complete import old");
 
-    writeFile("windows.csv", WINDOWS_HEADER, goodRow);
+    writeFile("windows.csv", WINDOWS_HEADER, goodRow, ",,,,,,");
     weir.runCommand(FILE_IMPORT);
     writeFile("totals.csv", TOTALS_HEADER, "1,2021-02,1,1,1,1");
     assertRefusal("The import old is complete");

@@ -4,6 +4,7 @@ import static dev.weir.connectors.text.IntegerScanner.NO_MATCH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
+import dev.weir.api.internal.EmptyRows;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
 import java.util.List;
@@ -70,7 +71,7 @@ final class CsvRecordDecoder<T> implements RecordDecoder<T> {
   private void storeCells(List<String> cells, byte[] bytes, int offset, int length)
       throws InvalidRecordException {
     if (cells.stream().allMatch(String::isEmpty)) {
-      throw new InvalidRecordException("every cell is empty");
+      throw new InvalidRecordException(EmptyRows.INVALID_DETAIL);
     }
     if (cells.size() != fieldIndexes.length) {
       throw new InvalidRecordException(

@@ -6,6 +6,7 @@ import dev.weir.api.ImportInput;
 import dev.weir.api.codec.ByteArrayOutput;
 import dev.weir.api.codec.Codec;
 import dev.weir.api.codec.Codecs;
+import dev.weir.api.internal.EmptyRows;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
@@ -111,6 +112,7 @@ final class RowPartitioner<T extends Record> implements RecordConsumer<T> {
 
   @Override
   public boolean acceptInvalidRecord(long offset, String detail) {
+    if (detail.equals(EmptyRows.INVALID_DETAIL)) return true;
     throw createRowFailure(offset, detail, null);
   }
 
