@@ -219,7 +219,11 @@ class TableContentTest {
           .commit();
       output.publishRows(1, USAGE, rows);
       List<String> rowCounts = output.queryTable("count_rows_by_file", "usage", "true");
-      assertThat(rowCounts).hasSizeBetween(12, 25);
+      assertThat(rowCounts).hasSizeBetween(11, 25);
+      assertThat(rowCounts)
+          .as("one file for each odd day")
+          .filteredOn(count -> count.matches("88[89]"))
+          .hasSize(9);
       assertThat(rowCounts.stream().mapToLong(Long::parseLong).sum()).isEqualTo(rows.size());
       assertThat(output.queryTable("read_rows", "usage", "meter in (0, 3, 15998, 15999)"))
           .extracting(row -> row.split("\\|", -1)[2])
