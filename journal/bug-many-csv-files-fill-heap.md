@@ -10,7 +10,9 @@ Found by the independent test of the connectors. 6e56040 finishes the same input
 
 **Cost.** The repeated parsing was not measured. An unfinished gzip file keeps its header.
 
-**Open.** The rest of a file's state is still outside the budget: with this fix, 25,000 files ended `weir run` in 128 MiB, and 100,000 did not start within 90 s in 256 MiB.
-A class histogram shows about 4 KiB for each file, with three copies of its position. The limit on positions should depend on the heap, which was not tried.
+**The rest of a file's state.** With that fix, 20,000 files still ended `weir run` in 128 MiB (`files/many-files-fill-heap`), and 15,700 finished with 100 MiB live.
+A class histogram shows over 4 KiB for each file, in about 50 objects of the source, its task and the leader, of which none dominates.
+A new input may therefore have one file or partition for each 8 KiB of heap, and is refused before its files are read. From about 1 GiB on, the limit on positions comes first.
+That refuses some inputs that barely ran, or that several small workers would have shared. A job that has started is not checked.
 
-**Tests.** `FileMemoryTest.retainsNoHeaderOfEachFile`, and `files/many-files-fill-heap` in `system-tests/known-issues`.
+**Tests.** `FileMemoryTest.retainsNoHeaderOfEachFile`, and `ParameterLimitTest.refusesTooManyFilesAndRunsThoseNearTheLimit`.

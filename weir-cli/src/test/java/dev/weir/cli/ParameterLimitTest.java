@@ -8,6 +8,7 @@ import dev.weir.cli.testing.SeparateCluster;
 import dev.weir.cli.testing.Weir;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +39,27 @@ class ParameterLimitTest extends ProcessTest {
     weir.tryCommand(command).assertFailure(2, "fields exceed the limit for a heap of");
     writeLimits(130_000);
     weir.runCommand(command);
+  }
+
+  @Test
+  void refusesTooManyFilesAndRunsThoseNearTheLimit() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("files"));
+    String command = "run meter --input files --output output --directory state";
+    writeReadingFiles(input, 0, 11_000);
+    weir.runCommand(command);
+    writeReadingFiles(input, 11_000, 13_000);
+    weir.tryCommand(command.replace("output --directory state", "other --directory other-state"))
+        .assertFailure(3, "files or partitions exceed the limit for a heap of");
+  }
+
+  private static void writeReadingFiles(Path input, int startIndex, int endIndex)
+      throws IOException {
+    for (int index = startIndex; index < endIndex; index++) {
+      Files.writeString(
+          input.resolve(index + ".csv"),
+          "meter_id,feeder_id,timestamp,received_at,energy_milliwh\n%d,1,1700000010000,1700000025000,5\n"
+              .formatted(index + 1));
+    }
   }
 
   @Test

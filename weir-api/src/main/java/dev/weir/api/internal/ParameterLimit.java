@@ -14,7 +14,12 @@ public enum ParameterLimit {
   TABLE_FIELDS("fields", 320),
 
   /** A job's definition in JSON, which is decoded and encoded in several copies. */
-  DEFINITION_BYTES("bytes", 10);
+  DEFINITION_BYTES("bytes", 10),
+
+  /**
+   * The partitions of a new input. Each takes over 4 KiB in a process that is leader and worker.
+   */
+  PARTITIONS("files or partitions", 8 << 10);
 
   private static final String EXCESS_TEXT = "exceed the limit for a heap of";
 
@@ -40,9 +45,13 @@ public enum ParameterLimit {
   public void checkSize(String subject, long size) {
     if (size <= getLimit()) return;
     throw new ConfigurationException(
-        ("%s: more than %d %s %s %d MiB. Use a smaller file or a"
-                + " reference table, or raise -Xmx in WEIR_JAVA_OPTIONS for each process.")
+        "%s: more than %d %s %s %d MiB. %s, or raise -Xmx in WEIR_JAVA_OPTIONS for each process."
             .formatted(
-                subject, getLimit(), unit, EXCESS_TEXT, Runtime.getRuntime().maxMemory() >> 20));
+                subject,
+                getLimit(),
+                unit,
+                EXCESS_TEXT,
+                Runtime.getRuntime().maxMemory() >> 20,
+                this == PARTITIONS ? "Combine them" : "Use a smaller file or a reference table"));
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.connectors.file;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
@@ -249,6 +250,7 @@ public final class FileSource<T> implements Source<T> {
           "Input directory %s has no file with the extension %s."
               .formatted(inputPath, InputFile.KNOWN_EXTENSIONS));
     }
+    ParameterLimit.PARTITIONS.checkSize("Input " + inputPath, paths.size());
     for (Path path : paths) {
       checkFileName(path);
       checkFileType(path);

@@ -2,6 +2,7 @@ package dev.weir.runtime.worker;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.graph.SourceNode;
+import dev.weir.api.internal.ParameterLimit;
 import dev.weir.runtime.backup.BackupSet;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
@@ -183,6 +184,7 @@ final class JobPreparer {
   private void checkInputSize(List<SourceSnapshot> sources) {
     long partitionCount = sources.stream().mapToLong(source -> source.partitions().size()).sum();
     if (restorePoint != null && partitionCount <= restorePoint.streamPositions().count()) return;
+    if (restorePoint == null) ParameterLimit.PARTITIONS.checkSize("The input", partitionCount);
     long byteCount =
         sources.stream()
             .flatMap(source -> source.partitions().stream())
