@@ -123,7 +123,7 @@ public enum ParameterFingerprint {
   private static final class FieldDescriber {
     private final Set<String> shownWords;
     private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Set<String> unorderedElements = new HashSet<>();
+    private final Set<String> unorderedWords = new HashSet<>();
     boolean hasUnorderedField;
 
     FieldDescriber(Set<String> shownWords) {
@@ -136,7 +136,7 @@ public enum ParameterFingerprint {
         case Set<?> set -> {
           hasUnorderedField |= set.size() > 1;
           List<String> elements = describeElements(set, depth).sorted().toList();
-          unorderedElements.addAll(elements);
+          elements.forEach(element -> streamSortedWords(element).forEach(unorderedWords::add));
           yield elements.toString();
         }
         case Map<?, ?> map ->
@@ -162,10 +162,12 @@ public enum ParameterFingerprint {
       return fields;
     }
 
-    /** A list may be the copy of a set. */
+    /** A list whose elements each have a word of a set may have that set's order. */
     private String describeSequence(Collection<?> sequence, int depth) {
       List<String> elements = describeElements(sequence, depth).toList();
-      return (unorderedElements.containsAll(elements)
+      return (elements.stream()
+                  .allMatch(
+                      element -> streamSortedWords(element).anyMatch(unorderedWords::contains))
               ? elements.stream().sorted().toList()
               : elements)
           .toString();

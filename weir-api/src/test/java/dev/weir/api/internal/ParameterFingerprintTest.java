@@ -20,17 +20,24 @@ final class ParameterFingerprintTest {
     }
   }
 
+  record Rule(String region, Pattern pattern) {}
+
   @SuppressWarnings("UnusedVariable") // The fingerprint reads the fields that toString omits.
   private static final class Tariff {
     private final List<Integer> prices;
     private final Set<String> regions;
     final Pattern regionPattern;
     final List<String> regionList;
+    final List<Rule> rules;
 
     Tariff(List<Integer> prices, String... regions) {
       this.prices = prices;
       regionPattern = Pattern.compile(String.join("|", regions));
       regionList = List.of(regions);
+      rules =
+          regionList.stream()
+              .map(region -> new Rule(region, Pattern.compile("^" + region)))
+              .toList();
       this.regions = new LinkedHashSet<>(List.of(regions));
     }
 
