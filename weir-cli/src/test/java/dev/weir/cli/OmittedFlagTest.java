@@ -47,6 +47,7 @@ class OmittedFlagTest extends ProcessTest {
     String submit = "submit meter --cluster cluster --wait";
     assertThat(weir.tryCommand(submit + FIRST_FLAGS).exitCode()).isEqualTo(6);
 
+    assertThat(weir.runCommand("cancel meter --cluster cluster")).contains("stays halted");
     weir.runCommand(submit + DECISION);
     assertLastBill();
 

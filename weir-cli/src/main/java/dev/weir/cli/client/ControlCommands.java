@@ -3,8 +3,11 @@ package dev.weir.cli.client;
 import dev.weir.cli.http.ApiClient;
 import dev.weir.cli.http.ApiMessages;
 import dev.weir.cli.job.JobWatcher;
+import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,11 +63,16 @@ public final class ControlCommands {
     Result runCommand(ApiClient client) {
       client.cancelJob(jobName);
       // A first submission that is cancelled before a worker accepts it leaves no job.
-      Object status =
-          JobWatcher.findJob(client.getStatus(), jobName)
-              .map(Object.class::cast)
-              .orElse(Map.of("cancelled", jobName));
-      return new Result(status, "Cancelled the job %s.".formatted(jobName));
+      Optional<JobStatus> job = JobWatcher.findJob(client.getStatus(), jobName);
+      return new Result(
+          job.map(Object.class::cast).orElse(Map.of("cancelled", jobName)),
+          job.map(JobStatus::state)
+              .filter(state -> !state.isActive() && state != JobState.CANCELLED)
+              .map(
+                  state ->
+                      "The job %s has already ended, and stays %s."
+                          .formatted(jobName, state.name().toLowerCase(Locale.ROOT)))
+              .orElse("Cancelled the job %s.".formatted(jobName)));
     }
   }
 
