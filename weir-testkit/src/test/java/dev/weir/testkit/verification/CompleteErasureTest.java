@@ -301,6 +301,28 @@ final class CompleteErasureTest {
         });
   }
 
+  @Test
+  void listsALongChainOfForks() {
+    runScript(
+        () -> {
+          String parent = "job";
+          for (int index = 0; index < 40; index++) {
+            String parentName = parent;
+            long savepoint =
+                sendRequest(
+                    control ->
+                        parentName.equals("job")
+                            ? control.createSavepoint(parentName)
+                            : control.stopJob(parentName));
+            parent = "fork" + index;
+            submitJob(parent, new SavepointOrigin(parentName, savepoint, false, false));
+            sleepForSeconds(2);
+          }
+
+          assertThat(eraseKey(false).sharingJobs()).hasSize(40);
+        });
+  }
+
   private void runScript(Runnable script) {
     try (cluster) {
       log.enableCaughtUpStatus();

@@ -9,7 +9,9 @@ import dev.weir.runtime.control.SavepointSchedule;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.RetainedCheckpoints.PendingCopy;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +19,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Lists what an erasure has left of a key. */
 public final class JobErasures {
@@ -82,7 +83,7 @@ public final class JobErasures {
     return new ErasureResult(
         checkpoint,
         List.copyOf(savepoints.headSet(checkpoint)),
-        streamDescendants(record, checkpoint, allJobs).distinct().sorted().toList(),
+        List.copyOf(listDescendants(record, checkpoint, allJobs)),
         List.copyOf(backups),
         warnings);
   }
@@ -130,31 +131,36 @@ public final class JobErasures {
         && record.origin().jobId().equals(SavepointOrigin.BACKUP_ID_PREFIX + target.name());
   }
 
-  /** Returns the jobs whose state derives from that of {@code parent} before {@code checkpoint}. */
-  private static Stream<String> streamDescendants(
-      JobRecord parent, long checkpoint, List<JobRecord> allJobs) {
-    Stream<String> sharingNames =
-        parent.shares().stream()
-            .filter(share -> share.savepoint().checkpoint() < checkpoint)
-            .map(JobRecord.Share::jobName)
-            .filter(
-                name ->
-                    allJobs.stream().noneMatch(job -> job.name().equals(name) && job.isDeleted()));
-    Stream<String> forkNames =
-        allJobs.stream()
-            .filter(
-                job ->
-                    job.origin() != null
-                        && job.origin()
-                            .streamLineage()
-                            .anyMatch(
-                                ancestor ->
-                                    ancestor.jobId().equals(parent.id())
-                                        && ancestor.checkpoint() < checkpoint))
-            .flatMap(
-                job ->
-                    Stream.concat(
-                        Stream.of(job.name()), streamDescendants(job, Long.MAX_VALUE, allJobs)));
-    return Stream.concat(sharingNames, forkNames);
+  /** Returns the jobs whose state derives from that of {@code root} before {@code checkpoint}. */
+  private static SortedSet<String> listDescendants(
+      JobRecord root, long checkpoint, List<JobRecord> allJobs) {
+    SortedSet<String> names = new TreeSet<>();
+    Set<String> visitedIds = new HashSet<>(Set.of(root.id()));
+    Deque<JobRecord> parents = new ArrayDeque<>(List.of(root));
+    while (!parents.isEmpty()) {
+      JobRecord parent = parents.remove();
+      long endCheckpoint = parent.id().equals(root.id()) ? checkpoint : Long.MAX_VALUE;
+      for (JobRecord.Share share : parent.shares()) {
+        if (share.savepoint().checkpoint() < endCheckpoint
+            && allJobs.stream()
+                .noneMatch(job -> job.name().equals(share.jobName()) && job.isDeleted()))
+          names.add(share.jobName());
+      }
+      for (JobRecord job : allJobs) {
+        if (!descendsFrom(job, parent.id(), endCheckpoint) || !visitedIds.add(job.id())) continue;
+        names.add(job.name());
+        parents.add(job);
+      }
+    }
+    return names;
+  }
+
+  private static boolean descendsFrom(JobRecord job, String ancestorId, long endCheckpoint) {
+    return job.origin() != null
+        && job.origin()
+            .streamLineage()
+            .anyMatch(
+                ancestor ->
+                    ancestor.jobId().equals(ancestorId) && ancestor.checkpoint() < endCheckpoint);
   }
 }
