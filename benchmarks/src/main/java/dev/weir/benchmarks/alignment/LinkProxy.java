@@ -32,6 +32,15 @@ public final class LinkProxy implements AutoCloseable {
     List<RateLimit> selectLimits(int port, byte[] firstBytes);
   }
 
+  /** Forwards the port in the first argument, with the second as each direction's milliseconds. */
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    try (LinkProxy proxy = new LinkProxy()) {
+      proxy.setDelay(Duration.ofMillis(Long.parseLong(arguments[1])));
+      proxy.forwardPort(Integer.parseInt(arguments[0]));
+      Thread.currentThread().join();
+    }
+  }
+
   public void forwardPort(int port) throws IOException {
     ServerSocket listener = new ServerSocket(port, 1024, InetAddress.ofLiteral(HOST));
     listeners.add(listener);
