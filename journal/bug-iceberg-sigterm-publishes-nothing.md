@@ -8,6 +8,8 @@
 
 **Fix.** Commits and expiries use a pool of the sink's own. `WarehouseFileIo` deletes in bulk, or else the removal of old metadata would use the library's pool after each commit.
 
-**Cost.** Old metadata files are deleted one after another. By reading, a multipart upload to S3 still uses a pool that SIGTERM ends.
+**Cost.** Old metadata files are deleted one after another.
+
+**Multipart uploads** had a further pool with a shutdown hook, which a test confirmed. The library has no setting for it, so `MultipartPool` sets its private field first. A threshold above the size of any file would avoid the pool, but upload each file in one request, after it is complete.
 
 **Test.** `ShutdownTest`.

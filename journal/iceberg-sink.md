@@ -16,7 +16,7 @@ A REST catalog compares only the current snapshot, so even a fence adds one. The
 
 The first version abandoned its own directory if the response to its fence was lost; a test now sends each commit twice. The lists of a shard's files were JSON, which SeaweedFS refuses inside a table, so they are Avro.
 
-The remaining weakness: the files of a decided commit look like orphans until the next session adds them. A branch for them would cost another commit for each table.
+The files of a decided commit look like orphans until the next session adds them. A branch for them would cost another commit for each table, so lost ones are [written again](bug-iceberg-orphan-removal-halts-job.md).
 
 ## Libraries
 

@@ -1,6 +1,7 @@
 package dev.weir.iceberg;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.FencedException;
 import dev.weir.iceberg.CommitState.Publication;
 import dev.weir.iceberg.TableCommits.Change;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a stream's table gets only the files of a decided publication, and a new session
  * completes such a publication before it decides another. A replaced session can therefore do
- * nothing that its successor would not do too.
+ * nothing that its successor would not do too. If the files of a decision are lost, the same
+ * checkpoint is written and decided again, for the tables that lack it.
  */
 final class CommitProtocol {
   /** Decides whether a session may replace the one in {@code state}, and returns its state. */
@@ -44,6 +46,9 @@ final class CommitProtocol {
   private final Table commitTable;
   private final String session = UUID.randomUUID().toString().replace("-", "");
   private CommitState state = CommitState.INITIAL;
+
+  /** Null unless the pending publication has lost a file. */
+  private @Nullable JobHaltedException loss;
 
   /** Fences all earlier sessions, and completes the publication that they have left pending. */
   CommitProtocol(IcebergCatalog catalog, Claim claim) throws IOException {
@@ -58,7 +63,21 @@ final class CommitProtocol {
           return Optional.of(new Change(null, List.of(), createProperties(state)));
         });
     Publication pending = state.pending();
-    if (pending != null) runFenced(() -> completePublication(pending, readPendingFiles(pending)));
+    if (pending == null) return;
+    runFenced(
+        () -> {
+          Optional<Map<String, TableFiles>> files = readPendingFiles(pending);
+          if (files.isPresent()) completePublication(pending, files.get());
+        });
+  }
+
+  /** Halts if a publication has lost a file, unless {@code next} has the rows that replace it. */
+  void checkNoLoss(@Nullable CommitRecord next) {
+    Publication pending = state.pending();
+    if (loss == null || pending == null) return;
+    if (next == null
+        || next.checkpoint() != pending.checkpoint()
+        || !Objects.equals(next.checkpointId(), pending.decodeCommit().checkpointId())) throw loss;
   }
 
   CommitState getState() {
@@ -81,12 +100,16 @@ final class CommitProtocol {
                                 expected,
                                 TableLineage.SNAPSHOT_PROPERTY,
                                 table.currentSnapshot().snapshotId())));
-    if (actual == expected) return;
+    if (actual == expected || isRepeated(actual)) return;
     throw catalog.createHalt(
         name,
         "is %s the table %s: it has checkpoint %d, expected %d. Undo the rollback or replacement of either table, or use a new output and state"
             .formatted(
                 actual > expected ? "ahead of" : "behind", CommitTable.NAME, actual, expected));
+  }
+
+  private boolean isRepeated(long checkpoint) {
+    return loss != null && state.pending() != null && state.pending().checkpoint() == checkpoint;
   }
 
   /** Publishes the files that the shards' writers have listed. */
@@ -96,6 +119,8 @@ final class CommitProtocol {
           Map<String, TableFiles> files = new LinkedHashMap<>();
           for (String name : publication.shards().keySet()) {
             Table table = catalog.loadTable(name);
+            if (isRepeated(publication.checkpoint())
+                && TableLineage.hasCheckpoint(table, publication.checkpoint())) continue;
             checkTable(name, table);
             TableFiles written = readFiles(publication, name, table);
             checkDeleteScope(name, table, written.files());
@@ -144,8 +169,9 @@ final class CommitProtocol {
         table, new TransactionFiles(table, publication.directory()).readFileLists(shards));
   }
 
-  /** Another engine may have taken the files for orphans, if they were pending for days. */
-  private Map<String, TableFiles> readPendingFiles(Publication pending) throws IOException {
+  /** Is empty if one is lost. Another engine may have taken the files for orphans. */
+  private Optional<Map<String, TableFiles>> readPendingFiles(Publication pending)
+      throws IOException {
     Map<String, TableFiles> filesByTable = new LinkedHashMap<>();
     for (String name : pending.shards().keySet()) {
       Table table = catalog.loadTable(name);
@@ -158,13 +184,15 @@ final class CommitProtocol {
         }
         filesByTable.put(name, files);
       } catch (NotFoundException missing) {
-        throw catalog.createHalt(
-            name,
-            "has lost a file of checkpoint %d, which was being published: %s. Restore the file, or use a new output and state"
-                .formatted(pending.checkpoint(), missing.getMessage()));
+        loss =
+            catalog.createHalt(
+                name,
+                "has lost a file of checkpoint %d, which was being published: %s. Restore the file, or use a new output and state"
+                    .formatted(pending.checkpoint(), missing.getMessage()));
+        return Optional.empty();
       }
     }
-    return filesByTable;
+    return Optional.of(filesByTable);
   }
 
   private void completePublication(Publication publication, Map<String, TableFiles> filesByTable)
@@ -184,6 +212,7 @@ final class CommitProtocol {
           });
     }
     changeState(state.withCompleted(publication), checkpoint, commitRow.files());
+    loss = null;
   }
 
   private void changeState(

@@ -102,6 +102,7 @@ final class IcebergSession implements SinkSession {
         () ->
             protocol.runFenced(
                 () -> {
+                  protocol.checkNoLoss(commit);
                   for (Table table : loadCheckedTables()) TableCommits.markCurrentSnapshot(table);
                 }));
     Map<String, List<Integer>> shards = new TreeMap<>(Map.of(CommitTable.NAME, List.of(0)));

@@ -88,12 +88,13 @@ final class IcebergSink implements Sink {
           () -> {
             CommitState state = readState(catalog);
             if (!state.jobId().equals(jobId)) return state.findLastCommit();
-            return new CommitProtocol(
+            CommitProtocol protocol =
+                new CommitProtocol(
                     catalog,
                     (stored, session) ->
-                        stored.withSession(stored.jobId(), stored.epoch(), session))
-                .getState()
-                .findLastCommit();
+                        stored.withSession(stored.jobId(), stored.epoch(), session));
+            protocol.runFenced(() -> protocol.checkNoLoss(null));
+            return protocol.getState().findLastCommit();
           });
     }
   }

@@ -113,6 +113,7 @@ public final class WarehouseFileIo implements SupportsBulkOperations, SupportsSt
 
   private synchronized S3FileIO getS3() {
     if (s3 == null) {
+      MultipartPool.replacePool();
       S3FileIO created = new S3FileIO();
       created.setCredentials(credentials);
       created.initialize(createS3Properties(System.getenv()));
