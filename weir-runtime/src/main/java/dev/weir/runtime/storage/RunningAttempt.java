@@ -59,6 +59,10 @@ final class RunningAttempt<T> {
     return System.nanoTime() - startNanos;
   }
 
+  long getIdleNanos() {
+    return attempt.getIdleNanos();
+  }
+
   /** Aborts the attempt without counting that as a failure of its endpoint. */
   void abandonAttempt() {
     if (!task.cancel(true)) return;

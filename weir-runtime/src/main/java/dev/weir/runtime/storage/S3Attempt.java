@@ -1,14 +1,12 @@
 package dev.weir.runtime.storage;
 
-import dev.weir.runtime.platform.ThreadScheduler;
 import dev.weir.runtime.platform.Timeline;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.apache.http.Header;
 import org.apache.http.HttpEntity;
@@ -25,29 +23,30 @@ import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * One attempt of an operation at one endpoint. One thread sends its HTTP requests, each within a
- * timeout, and any thread may abort it. An error response is thrown as an {@link S3Exception}.
+ * One attempt of an operation at one endpoint. One thread sends its HTTP requests, each of which
+ * times out only while no byte moves, and any thread may abort it. An error response is thrown as
+ * an {@link S3Exception}.
  */
 final class S3Attempt {
   static final String NO_SUCH_KEY = "NoSuchKey";
 
   private static final Duration BASE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The timeout also covers the bytes in socket buffers, and the work of the server. */
   private static final long MIN_BYTES_PER_MILLI = 4 << 10;
 
   /** Sets the timeout of a chunked download, which a proxy may send. It has no Content-Length. */
   private static final long ASSUMED_BODY_BYTES = 32 << 20;
 
-  private static final ScheduledThreadPoolExecutor TIMER =
-      new ScheduledThreadPoolExecutor(1, ThreadScheduler.createThreadFactory("weir-s3-timer-"));
-
-  static {
-    TIMER.setRemoveOnCancelPolicy(true); // A timer refers to the body of its request.
-  }
+  /** An upload is fast if it takes this part of its timeout. */
+  private static final int FAST_UPLOAD_DIVISOR = 4;
 
   private final S3Endpoint endpoint;
   private final int index;
   private final int timeoutDoublingCount;
   private final long creationNanos = System.nanoTime();
+  private final IdleTimer timer = new IdleTimer(this::abortRequests);
+  private volatile boolean isUrgent;
   private volatile @Nullable HttpUriRequest currentRequest;
   private volatile @Nullable String abortReason;
 
@@ -64,6 +63,16 @@ final class S3Attempt {
 
   boolean isCreatedBefore(long nanos) {
     return creationNanos - nanos < 0;
+  }
+
+  /** Returns for how long no byte of the current request has moved, or 0 if none is sent. */
+  long getIdleNanos() {
+    return timer.getIdleNanos();
+  }
+
+  /** Lets this attempt pass the {@link UploadLimit}, which hung uploads may fill. */
+  void markUrgent() {
+    isUrgent = true;
   }
 
   /** Closes the connection of the current request, and fails each later one. */
@@ -97,18 +106,37 @@ final class S3Attempt {
   }
 
   private Response exchangeMessages(S3Request request) throws IOException {
-    HttpUriRequest signedRequest = endpoint.getSigner().signRequest(request);
+    if (request.body().remaining() < UploadLimit.MIN_LIMITED_BYTES) return exchangeAtOnce(request);
+    endpoint.getUploadLimit().beginUpload(isUrgent);
+    long startNanos = System.nanoTime();
+    UploadLimit.Outcome outcome = UploadLimit.Outcome.UNKNOWN;
+    try {
+      Response response = exchangeAtOnce(request);
+      long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      outcome =
+          millis < computeTimeoutMillis(request.expectedBytes()) / FAST_UPLOAD_DIVISOR
+              ? UploadLimit.Outcome.FAST
+              : UploadLimit.Outcome.SLOW;
+      return response;
+    } finally {
+      endpoint
+          .getUploadLimit()
+          .endUpload(timer.hasExpired() ? UploadLimit.Outcome.TIMED_OUT : outcome);
+    }
+  }
+
+  private Response exchangeAtOnce(S3Request request) throws IOException {
+    HttpUriRequest signedRequest = endpoint.getSigner().signRequest(request, timer::recordProgress);
     currentRequest = signedRequest;
     if (abortReason != null) signedRequest.abort();
-    Future<?> timer = startTimer(request.expectedBytes());
+    timer.restartTimer(computeTimeoutMillis(request.expectedBytes()));
     long startNanos = System.nanoTime();
     Response response;
     try (CloseableHttpResponse head = endpoint.getConnections().sendRequest(signedRequest)) {
       HttpEntity entity = head.getEntity();
       if (entity != null && request.isDownload()) {
-        timer.cancel(false);
         long length = entity.getContentLength();
-        timer = startTimer(length < 0 ? ASSUMED_BODY_BYTES : length);
+        timer.restartTimer(computeTimeoutMillis(length < 0 ? ASSUMED_BODY_BYTES : length));
       }
       response = new Response(head, entity == null ? new byte[0] : readBody(entity));
     } catch (IOException | IllegalStateException e) { // A closed pool throws the latter.
@@ -116,7 +144,7 @@ final class S3Attempt {
       throw new IOException(
           Objects.requireNonNullElse(abortReason, "The request failed: " + cause.getMessage()), e);
     } finally {
-      timer.cancel(false);
+      timer.close();
       currentRequest = null;
     }
     if (Timeline.isEnabled()) {
@@ -134,18 +162,21 @@ final class S3Attempt {
     return response;
   }
 
-  private Future<?> startTimer(long byteCount) {
-    long millis =
-        (BASE_TIMEOUT.toMillis() + byteCount / MIN_BYTES_PER_MILLI) << timeoutDoublingCount;
-    return TIMER.schedule(
-        () -> abortRequests("The request exceeded its timeout of " + millis + " ms"),
-        millis,
-        TimeUnit.MILLISECONDS);
+  private long computeTimeoutMillis(long byteCount) {
+    return (BASE_TIMEOUT.toMillis() + byteCount / MIN_BYTES_PER_MILLI) << timeoutDoublingCount;
   }
 
   /** The stream returns its connection to the pool when it is closed after the last byte. */
-  private static byte[] readBody(HttpEntity entity) throws IOException {
-    InputStream stream = entity.getContent();
+  private byte[] readBody(HttpEntity entity) throws IOException {
+    InputStream stream =
+        new FilterInputStream(entity.getContent()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            int byteCount = super.read(buffer, offset, length);
+            timer.recordProgress();
+            return byteCount;
+          }
+        };
     long length = entity.getContentLength();
     byte[] bytes = length < 0 ? stream.readAllBytes() : new byte[Math.toIntExact(length)];
     if (length >= 0 && stream.readNBytes(bytes, 0, bytes.length) < length) {

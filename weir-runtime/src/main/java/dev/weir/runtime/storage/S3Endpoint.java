@@ -30,6 +30,7 @@ final class S3Endpoint implements AutoCloseable {
   /** Each endpoint has its own pool, so that a silent one cannot hold all connections. */
   private final ConnectionPool connections;
 
+  private final UploadLimit uploadLimit = new UploadLimit();
   private final Set<S3Attempt> attempts = ConcurrentHashMap.newKeySet();
   private volatile long lastResponseNanos = System.nanoTime();
   private volatile long lastFailureNanos = lastResponseNanos - EXCLUSION.toNanos();
@@ -52,6 +53,10 @@ final class S3Endpoint implements AutoCloseable {
 
   ConnectionPool getConnections() {
     return connections;
+  }
+
+  UploadLimit getUploadLimit() {
+    return uploadLimit;
   }
 
   /** Subjects {@code attempt} to {@link #abortAttempts} until {@link #endAttempt}. */

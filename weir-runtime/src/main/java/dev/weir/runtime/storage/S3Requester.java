@@ -25,7 +25,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /**
  * Spreads requests over the endpoints of one store, hedges those that are slow, and repeats those
  * that fail or hang. The first attempt has a short timeout, so that a hung server costs seconds;
- * the time doubles after each failure, so that a slow server still succeeds.
+ * the time doubles after each failure, so that a slow server still succeeds. A transfer that moves
+ * does not time out.
  *
  * <p>Invariant: a request has at most two attempts in flight. A read has at most one hedge, because
  * all its attempts need the same drives. The hedge of an upload replaces the previous hedge and
@@ -238,6 +239,7 @@ final class S3Requester implements AutoCloseable {
       int doublingCount =
           Math.max(attemptIndex, hedging == null ? 0 : MIN_HEDGED_TIMEOUT_DOUBLINGS);
       S3Attempt attempt = new S3Attempt(endpoint, attemptIndex, doublingCount);
+      if (slowEndpoint != null && first.getIdleNanos() >= delayNanos / 2) attempt.markUrgent();
       attempts.add(
           RunningAttempt.startAttempt(
               endpoint, attempt, request, slowEndpoint != null, endedAttempts));

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.time.Instant;
 import org.apache.http.client.methods.HttpUriRequest;
 import org.apache.http.client.methods.RequestBuilder;
-import org.apache.http.entity.ByteArrayEntity;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
@@ -42,7 +41,7 @@ final class S3Signer {
     clockOffset = Duration.between(Instant.now(), serverTime);
   }
 
-  HttpUriRequest signRequest(S3Request request) {
+  HttpUriRequest signRequest(S3Request request, Runnable progressListener) {
     String path = bucketRequest.encodedPath();
     if (!request.key().isEmpty() || path.isEmpty()) {
       path += "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(request.key());
@@ -68,10 +67,7 @@ final class S3Signer {
     RequestBuilder builder = RequestBuilder.create(request.method().name()).setUri(signed.getUri());
     signed.forEachHeader((name, values) -> builder.addHeader(name, String.join(",", values)));
     if (request.method() == SdkHttpMethod.PUT || request.method() == SdkHttpMethod.POST) {
-      // One write for the whole body. The SDK's entity makes a system call for every 4 KiB.
-      builder.setEntity(
-          new ByteArrayEntity(
-              request.body().array(), request.body().position(), request.body().remaining()));
+      builder.setEntity(new UploadEntity(request.body(), progressListener));
     }
     return builder.build();
   }

@@ -79,6 +79,44 @@ class S3AttemptTest {
     }
   }
 
+  /** Each transfer takes 5 s, with a timeout of 3 s. */
+  @Test
+  void continuesTransfersWhileTheirBytesMove() throws Exception {
+    int byteCount = 24 << 20;
+    Future<byte[]> download =
+        executor.submit(
+            () -> new S3Attempt(endpoint, 0, 0).sendRequest(S3Request.createGet("a", null)));
+    try (Socket downloadSocket = server.accept()) {
+      var _ = readHead(downloadSocket);
+      int stepCount = 100;
+      downloadSocket
+          .getOutputStream()
+          .write(
+              "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n".formatted(stepCount).getBytes(UTF_8));
+      S3Request put = S3Request.createPut("b", new byte[byteCount], 0, byteCount);
+      S3Request upload =
+          new S3Request(
+              put.method(),
+              put.key(),
+              put.query(),
+              put.headers(),
+              put.body(),
+              /* expectedBytes= */ 0);
+      Future<byte[]> response =
+          executor.submit(() -> new S3Attempt(endpoint, 0, 0).sendRequest(upload));
+      try (Socket uploadSocket = server.accept()) {
+        for (int step = 0; step < stepCount; step++) {
+          Thread.sleep(50);
+          downloadSocket.getOutputStream().write(step);
+          uploadSocket.getInputStream().skipNBytes(byteCount / stepCount);
+        }
+        sendResponse(uploadSocket, 200, "");
+        assertThat(response.get()).isEmpty();
+      }
+      assertThat(download.get()).hasSize(stepCount);
+    }
+  }
+
   private Future<byte[]> startRead() {
     return executor.submit(() -> attempt.sendRequest(S3Request.createGet("a b/c", null)));
   }
