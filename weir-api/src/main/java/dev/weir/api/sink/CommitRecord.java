@@ -1,9 +1,7 @@
 package dev.weir.api.sink;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,17 +124,8 @@ public record CommitRecord(
     this(checkpoint, offsets, finished, jobId, null, epoch);
   }
 
-  /**
-   * Returns the record of a publication that also covers the checkpoints of {@code earlierRecords},
-   * which are in order. Of the advances at one offset of a partition, only the last matters.
-   */
-  public CommitRecord withEarlierRecords(List<CommitRecord> earlierRecords) {
-    Map<Map.Entry<String, Long>, ClockAdvance> advancesByPosition = new LinkedHashMap<>();
-    Stream.concat(earlierRecords.stream(), Stream.of(this))
-        .flatMap(record -> record.advances().stream())
-        .forEach(
-            advance ->
-                advancesByPosition.put(Map.entry(advance.partition(), advance.offset()), advance));
+  /** Returns the record of a publication that also has the events of earlier checkpoints. */
+  public CommitRecord withEvents(List<ClockAdvance> allAdvances, List<Erasure> allErasures) {
     return new CommitRecord(
         checkpoint,
         offsets,
@@ -147,10 +136,8 @@ public record CommitRecord(
         epoch,
         isComplete,
         watermark,
-        List.copyOf(advancesByPosition.values()),
-        Stream.concat(earlierRecords.stream(), Stream.of(this))
-            .flatMap(record -> record.erasures().stream())
-            .toList(),
+        allAdvances,
+        allErasures,
         isFinal);
   }
 }

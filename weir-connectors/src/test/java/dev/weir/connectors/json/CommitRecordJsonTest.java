@@ -38,10 +38,12 @@ class CommitRecordJsonTest {
   }
 
   @Test
-  void listsTheLastAdvanceAtEachOffsetOfCombinedCheckpoints() {
+  void storesAdvancesAndErasures() {
     CommitRecord commit =
         createAdvance(5, 300)
-            .withEarlierRecords(List.of(createAdvance(2, 100), createAdvance(5, 200)));
+            .withEvents(
+                List.of(new ClockAdvance("0", 2, 100), new ClockAdvance("0", 5, 300)),
+                List.of(new Erasure("meters", "\"100"), new Erasure("meters", "\"300")));
     byte[] json = CommitRecordJson.encodeCommit(commit);
 
     assertThat(json)

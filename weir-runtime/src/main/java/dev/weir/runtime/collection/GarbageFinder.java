@@ -3,6 +3,7 @@ package dev.weir.runtime.collection;
 import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
+import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.state.StateHandle;
 import dev.weir.state.snapshot.SnapshotRoot;
 import dev.weir.state.storage.ObjectNames;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * that record's sinks have published its checkpoint. By {@link ObjectNames} that holds however old
  * the record is. It also holds for a copy of the record, which may save other checkpoints, but
  * cannot publish them in the same output. A copy whose job does not run is checked by {@link
- * ObjectAudit#findLaterManifest}.
+ * ObjectAudit#findLaterManifest}. Only {@link #takeLeftovers} returns later names.
  */
 public final class GarbageFinder {
   private final ObjectStore objects;
@@ -161,6 +162,35 @@ public final class GarbageFinder {
         .filter(name -> !UploadNames.containsAnyTry(publishedNames, name))
         .filter(name -> !UploadNames.containsAnyTry(savepointNames, name))
         .toList();
+  }
+
+  /**
+   * Returns and forgets the candidates that ended attempts have written after the latest saved
+   * checkpoint. No attempt uses their numbers again. Those of another start id may belong to a copy
+   * of {@code record}, which must not have lost writes.
+   */
+  public List<String> takeLeftovers(JobRecord record, List<CheckpointRef> retained) {
+    String startId = record.coldStarts().startId();
+    if (startId == null) return List.of();
+    CheckpointLog log = record.getRetainedCheckpoints().withRetained(retained);
+    long lastSaved =
+        Stream.of(
+                Stream.ofNullable(log.saved()),
+                Stream.ofNullable(log.published()),
+                log.unpublished().stream(),
+                log.savepoints().stream())
+            .flatMap(refs -> refs)
+            .mapToLong(CheckpointRef::checkpoint)
+            .max()
+            .orElse(0);
+    List<String> names =
+        candidates.stream()
+            .filter(name -> ObjectNames.hasStartId(name, startId))
+            .filter(name -> ObjectNames.parseEpoch(name).orElseThrow() < record.epoch())
+            .filter(name -> ObjectNames.parseCheckpoint(name).orElseThrow() > lastSaved)
+            .toList();
+    names.forEach(candidates::remove);
+    return names;
   }
 
   private static boolean isInBacklog(String name, long completedCheckpoint) {

@@ -102,6 +102,11 @@ public final class JobScheduler implements Scheduler {
   }
 
   @Override
+  public void awaitCompletion(CompletableFuture<?> future) {
+    delegate.awaitCompletion(future);
+  }
+
+  @Override
   public void sleepFor(Duration delay) throws InterruptedIOException {
     delegate.sleepFor(delay);
   }

@@ -70,6 +70,11 @@ public interface Scheduler {
     return call.toCompletableFuture().copy().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Blocks an action of the blocking executor until another has completed {@code future}. */
+  default void awaitCompletion(CompletableFuture<?> future) {
+    var _ = future.join();
+  }
+
   /** Blocks an action of the blocking executor. */
   void sleepFor(Duration delay) throws InterruptedIOException;
 }

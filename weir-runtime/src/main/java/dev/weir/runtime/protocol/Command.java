@@ -74,6 +74,7 @@ public sealed interface Command {
       Placement placement,
       int workerIndex,
       long firstCheckpoint,
+      String startId,
       List<SourceSnapshot> sources,
       Map<String, Integer> partitionCounts,
       List<OperatorSnapshot> operators,
@@ -316,6 +317,7 @@ public sealed interface Command {
    *
    * @param encodedCheckpoint the checkpoint for which the writer encodes the rows, or null if they
    *     are staged in the sink's format
+   * @param uncombinedParts lists of which the writer keeps the last row of each upsert key
    */
   @SuppressWarnings("ArrayRecordComponent")
   record WriteShards(
@@ -324,7 +326,8 @@ public sealed interface Command {
       long tryNumber,
       byte @Nullable [] sharedHandle,
       @Nullable Long encodedCheckpoint,
-      List<StagedPart> parts)
+      List<StagedPart> parts,
+      List<List<StagedPart>> uncombinedParts)
       implements PublicationCommand {}
 
   /** Commits the transaction, after all of its shards were written. */

@@ -239,8 +239,16 @@ public sealed interface Report {
     long tryNumber();
   }
 
-  /** The result of a {@link Command.CombineShards} is stored as {@code parts}. */
-  record ShardsCombined(AttemptId attempt, String sink, long tryNumber, List<StagedPart> parts)
+  /**
+   * The result of a {@link Command.CombineShards} is stored as {@code parts}, except that of {@code
+   * unstoredShards}, which the store has refused.
+   */
+  record ShardsCombined(
+      AttemptId attempt,
+      String sink,
+      long tryNumber,
+      List<StagedPart> parts,
+      List<Command.ShardRows> unstoredShards)
       implements PublicationReport {}
 
   /**

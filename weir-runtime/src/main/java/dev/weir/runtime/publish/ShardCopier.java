@@ -4,141 +4,139 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.ShardWriter;
 import dev.weir.runtime.checkpoint.StagedPart;
+import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.protocol.Command;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Copies staged shards to a writer, on as many threads as the writer allows. */
 final class ShardCopier {
-  private static final int MAX_LOADING_THREAD_COUNT = 16;
-
-  @FunctionalInterface
-  private interface ItemAction<T> {
-    void processItem(T item) throws IOException;
+  /** The rows of one shard of the sink. Each list of {@code uncombinedParts} has its own keys. */
+  private record ShardInput(
+      Shard shard, List<StagedPart> parts, List<List<StagedPart>> uncombinedParts) {
+    long countBytes() {
+      return StagedPart.countBytes(parts)
+          + uncombinedParts.stream().mapToLong(StagedPart::countBytes).sum();
+    }
   }
 
   private final ShardWriter writer;
-  private final List<Map<Shard, ChunkIterator>> groups;
-  private final List<StagedPart> smallStoredParts;
-  private final int maxWritingThreadCount;
-  private final StagedOutput stagedOutput;
+  private final RowConverter combiner;
+  private final BiFunction<Shard, ChunkIterator, ChunkIterator> converter;
+  private final Queue<List<ShardInput>> remainingGroups;
+  private final int threadCount;
+  private final PartReader reader;
   private final Executor executor;
-  private final Map<StagedPart, ByteBuffer> loadedParts = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
   /** {@code converter} turns a shard's staged chunks into those of the sink. */
   ShardCopier(
       ShardWriter writer,
       StagedOutput stagedOutput,
-      List<StagedPart> parts,
+      Command.WriteShards command,
+      RowConverter combiner,
       BiFunction<Shard, ChunkIterator, ChunkIterator> converter,
-      Executor executor) {
+      Scheduler scheduler) {
     this.writer = writer;
-    this.stagedOutput = stagedOutput;
-    this.executor = executor;
-    groups = groupShards(parts);
-    groups.forEach(group -> group.replaceAll(converter));
-    smallStoredParts = listSmallStoredParts(parts);
-    maxWritingThreadCount = Math.max(1, writer.getMaxConcurrency());
-  }
-
-  /**
-   * Copies on this thread and others. The last to finish passes the first failure, or null, to
-   * {@code completionHandler}.
-   */
-  void copyShards(Consumer<@Nullable Throwable> completionHandler) {
-    processItems(
-        smallStoredParts,
-        MAX_LOADING_THREAD_COUNT,
-        part -> loadedParts.put(part, stagedOutput.loadPart(part)),
-        () ->
-            processItems(
-                groups,
-                maxWritingThreadCount,
-                writer::writeShards,
-                () -> completionHandler.accept(firstFailure.get())));
-  }
-
-  /**
-   * Returns the smallest parts without a copy, up to the size of one object. After a recovery, a
-   * shard may have one from each worker, and reading them in turn would take a request's time each.
-   */
-  private List<StagedPart> listSmallStoredParts(List<StagedPart> parts) {
-    List<StagedPart> storedParts = new ArrayList<>();
-    long remainingBytes = stagedOutput.getObjectBytes();
-    for (StagedPart part :
-        parts.stream().sorted(Comparator.comparingInt(StagedPart::length)).toList()) {
-      if (stagedOutput.findCopy(part).isPresent()) continue;
-      remainingBytes -= part.length();
-      if (remainingBytes >= 0) storedParts.add(part);
-    }
-    return storedParts;
+    this.combiner = combiner;
+    this.converter = converter;
+    executor = scheduler.getBlockingExecutor();
+    List<ShardInput> shards = listShards(command);
+    remainingGroups = new ConcurrentLinkedQueue<>(groupShards(shards));
+    // The heap has room for the table of one combination.
+    threadCount =
+        command.uncombinedParts().isEmpty()
+            ? Math.max(1, Math.min(remainingGroups.size(), writer.getMaxConcurrency()))
+            : 1;
+    reader =
+        stagedOutput.openReader(
+            shards.stream().flatMap(shard -> shard.parts().stream()).toList(),
+            threadCount,
+            scheduler);
   }
 
   /** The largest shards start first, and the small ones are adjacent, so that they share groups. */
-  private List<Map<Shard, ChunkIterator>> groupShards(List<StagedPart> parts) {
-    List<List<StagedPart>> shards =
-        new ArrayList<>(
-            parts.stream()
-                .collect(
-                    Collectors.groupingBy(
-                        StagedPart::shard, LinkedHashMap::new, Collectors.toList()))
-                .values());
-    shards.sort(Comparator.comparingLong(shardParts -> -countBytes(shardParts)));
-    List<Map<Shard, ChunkIterator>> shardGroups = new ArrayList<>();
+  private static List<ShardInput> listShards(Command.WriteShards command) {
+    Map<Shard, ShardInput> inputs = new LinkedHashMap<>();
+    Function<Shard, ShardInput> factory =
+        shard -> new ShardInput(shard, new ArrayList<>(), new ArrayList<>());
+    for (StagedPart part : command.parts())
+      inputs.computeIfAbsent(part.shard(), factory).parts().add(part);
+    for (List<StagedPart> parts : command.uncombinedParts())
+      inputs.computeIfAbsent(parts.getFirst().shard(), factory).uncombinedParts().add(parts);
+    return inputs.values().stream()
+        .sorted(Comparator.comparingLong(ShardInput::countBytes).reversed())
+        .toList();
+  }
+
+  private List<List<ShardInput>> groupShards(List<ShardInput> shards) {
+    List<List<ShardInput>> groups = new ArrayList<>();
     long groupBytes = 0;
-    for (List<StagedPart> shardParts : shards) {
-      groupBytes += countBytes(shardParts);
-      if (shardGroups.isEmpty() || groupBytes > writer.getMaxGroupBytes()) {
-        shardGroups.add(new LinkedHashMap<>());
-        groupBytes = countBytes(shardParts);
+    for (ShardInput shard : shards) {
+      groupBytes += shard.countBytes();
+      if (groups.isEmpty() || groupBytes > writer.getMaxGroupBytes()) {
+        groups.add(new ArrayList<>());
+        groupBytes = shard.countBytes();
       }
-      shardGroups
-          .getLast()
-          .put(shardParts.getFirst().shard(), stagedOutput.openChunks(shardParts, loadedParts));
+      groups.getLast().add(shard);
     }
-    return shardGroups;
+    return groups;
   }
 
-  private static long countBytes(List<StagedPart> shardParts) {
-    return shardParts.stream().mapToLong(StagedPart::length).sum();
-  }
-
-  /** Stops at the first failure. The last thread to finish runs {@code continuation}. */
-  private <T> void processItems(
-      Collection<T> items, int maxThreadCount, ItemAction<T> action, Runnable continuation) {
-    Queue<T> remainingItems = new ConcurrentLinkedQueue<>(items);
-    int threadCount = Math.clamp(items.size(), 1, maxThreadCount);
+  /**
+   * Copies on this thread and others, until the first failure. The last thread to finish passes
+   * that failure, or null, to {@code completionHandler}.
+   */
+  void copyShards(Consumer<@Nullable Throwable> completionHandler) {
     AtomicInteger runningCount = new AtomicInteger(threadCount);
     Runnable loop =
         () -> {
-          for (T item = remainingItems.poll();
-              item != null && firstFailure.get() == null;
-              item = remainingItems.poll()) {
+          for (List<ShardInput> group = remainingGroups.poll();
+              group != null && firstFailure.get() == null;
+              group = remainingGroups.poll()) {
             try {
-              action.processItem(item);
+              writeGroup(group);
             } catch (Throwable failure) { // Even an Error must reach the leader, which waits.
               firstFailure.compareAndSet(null, failure);
             }
           }
-          if (runningCount.decrementAndGet() == 0) continuation.run();
+          if (runningCount.decrementAndGet() == 0) completionHandler.accept(firstFailure.get());
         };
     for (int thread = 1; thread < threadCount; thread++) executor.execute(loop);
     loop.run();
+  }
+
+  private void writeGroup(List<ShardInput> group) throws IOException {
+    Map<Shard, ChunkIterator> chunksByShard = new LinkedHashMap<>();
+    for (ShardInput input : group)
+      chunksByShard.put(input.shard(), converter.apply(input.shard(), openChunks(input)));
+    writer.writeShards(chunksByShard);
+  }
+
+  private ChunkIterator openChunks(ShardInput input) {
+    Queue<ChunkIterator> sources = new ArrayDeque<>();
+    sources.add(reader.openChunks(input.parts()));
+    input.uncombinedParts().forEach(parts -> sources.add(combiner.readLastRows(parts)));
+    return () -> {
+      for (; !sources.isEmpty(); sources.remove()) {
+        byte[] chunk = sources.element().readChunk();
+        if (chunk != null) return chunk;
+      }
+      return null;
+    };
   }
 }

@@ -157,13 +157,19 @@ final class SinkPublisher implements SessionContext {
   private void combineShards(Command.CombineShards command) {
     runStep(
         command.tryNumber(),
-        () ->
-            reporter.accept(
-                new Report.ShardsCombined(
-                    deployment.attempt(),
-                    output.name(),
-                    command.tryNumber(),
-                    converter.combineParts(command.parts(), command.checkpoint()))));
+        () -> {
+          RowConverter.Combination combination =
+              converter.combineParts(command.parts(), command.checkpoint());
+          reporter.accept(
+              new Report.ShardsCombined(
+                  deployment.attempt(),
+                  output.name(),
+                  command.tryNumber(),
+                  combination.parts(),
+                  combination.unstoredRowCounts().entrySet().stream()
+                      .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
+                      .toList()));
+        });
   }
 
   private void beginPublication(Command.BeginPublication command) {
@@ -214,9 +220,10 @@ final class SinkPublisher implements SessionContext {
           new ShardCopier(
                   writer,
                   stagedOutput,
-                  command.parts(),
+                  command,
+                  converter,
                   (shard, chunks) -> encodeChunks(command, shard, chunks),
-                  platform.scheduler().getBlockingExecutor())
+                  platform.scheduler())
               .copyShards(
                   failure -> {
                     deliveryTimer.compareAndSet(timer, null);

@@ -4,16 +4,17 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.spill.BufferBudget;
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
-import dev.weir.state.store.ReadAhead;
 import dev.weir.state.table.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * job's heap limit.
  */
 public final class StagedOutput {
+  static final String READ_ACTION = "read staged output";
+
   private static final int MAX_OBJECT_BYTES = 8 << 20;
 
   /** Each thread of a publication holds a part of one object. */
@@ -183,12 +185,22 @@ public final class StagedOutput {
    */
   public List<StagedPart> storeChunks(Supplier<String> names, List<Chunk> chunks)
       throws IOException {
+    return storeChunks(createWriter(names), chunks);
+  }
+
+  /**
+   * Is like {@link #storeChunks(Supplier, List)}, also in its subtraction if {@code writer} fails.
+   */
+  public List<StagedPart> storeChunks(ObjectWriter writer, List<Chunk> chunks) throws IOException {
     long chunkBytes = Chunk.countBytes(chunks);
     List<List<Chunk>> groups = groupChunks(chunks);
     chunks.clear();
     List<StagedPart> parts = new ArrayList<>();
-    for (List<Chunk> group : groups) parts.addAll(storeObject(names.get(), packChunks(group)));
-    addHeldBytes(-chunkBytes);
+    try {
+      for (List<Chunk> group : groups) parts.addAll(storeObject(writer, packChunks(group)));
+    } finally {
+      addHeldBytes(-chunkBytes);
+    }
     return parts;
   }
 
@@ -199,7 +211,7 @@ public final class StagedOutput {
   List<StagedPart> mergeParts(Supplier<String> names, List<StagedPart> parts) throws IOException {
     List<StagedPart> merged = new ArrayList<>();
     for (List<StagedPart> group : groupByShard(parts, StagedPart::shard, StagedPart::length))
-      merged.addAll(storeObject(names.get(), packParts(group)));
+      merged.addAll(storeObject(createWriter(names), packParts(group)));
     return merged;
   }
 
@@ -214,8 +226,7 @@ public final class StagedOutput {
     byte[] bytes = new byte[byteCount];
     for (List<StagedPart> sourceParts : groupParts(group, StagedPart::object)) {
       StagedPart first = sourceParts.getFirst();
-      byte[] range =
-          retrier.callUntilSuccess("read staged output", () -> readRange(objects, sourceParts));
+      byte[] range = retrier.callUntilSuccess(READ_ACTION, () -> readRange(objects, sourceParts));
       for (StagedPart part : sourceParts) {
         int rangeOffset = part.offset() - first.offset();
         System.arraycopy(
@@ -275,36 +286,21 @@ public final class StagedOutput {
     }
   }
 
-  private List<StagedPart> storeObject(String firstName, PackedObject packed) throws IOException {
-    return packed.listParts(retrier.uploadObject(objects, firstName, packed.bytes()));
+  private ObjectWriter createWriter(Supplier<String> names) {
+    return bytes -> retrier.uploadObject(objects, names.get(), bytes);
+  }
+
+  private static List<StagedPart> storeObject(ObjectWriter writer, PackedObject packed)
+      throws IOException {
+    return packed.listParts(writer.writeObject(packed.bytes()));
   }
 
   /**
-   * Returns the chunks of {@code parts}. Each part is removed from {@code loadedParts}, or else
-   * loaded when it is reached.
+   * Returns a reader of {@code parts}, which {@code consumerCount} threads take in about that
+   * order.
    */
-  ChunkIterator openChunks(List<StagedPart> parts, Map<StagedPart, ByteBuffer> loadedParts) {
-    return iterateChunks(
-        parts,
-        part -> {
-          ByteBuffer loaded = loadedParts.remove(part);
-          return loaded == null ? loadPart(part) : loaded;
-        });
-  }
-
-  /**
-   * Returns the chunks of {@code parts}, and loads about one object's size ahead on {@code
-   * executor}.
-   */
-  public ChunkIterator readChunks(List<StagedPart> parts, Executor executor) {
-    ReadAhead<ByteBuffer> loads =
-        new ReadAhead<>(
-            parts.stream()
-                .map(part -> new ReadAhead.SizedRead<>(part.length(), () -> loadPart(part)))
-                .toList(),
-            getObjectBytes(),
-            executor);
-    return iterateChunks(parts, _ -> loads.takeResult());
+  public PartReader openReader(List<StagedPart> parts, int consumerCount, Scheduler scheduler) {
+    return new PartReader(this, retrier, scheduler, parts, consumerCount);
   }
 
   /** Returns the chunks of {@code parts}, and loads each part when it is reached. */
@@ -328,15 +324,33 @@ public final class StagedOutput {
     };
   }
 
-  /** Blocks if there is no copy. */
-  ByteBuffer loadPart(StagedPart part) throws IOException {
-    Optional<ByteBuffer> copied = findCopy(part).flatMap(copy -> copy.findPart(part));
-    if (copied.isPresent()) return copied.get();
-    return retrier.callUntilSuccess("read staged output", () -> readPart(objects, part));
+  /**
+   * Returns parts of one object, in the order of their offsets. Tries the store once if no copy has
+   * them.
+   */
+  List<ByteBuffer> loadParts(List<StagedPart> parts) throws IOException {
+    List<ByteBuffer> copies =
+        parts.stream()
+            .flatMap(part -> findCopy(part).flatMap(copy -> copy.findPart(part)).stream())
+            .toList();
+    if (copies.size() == parts.size()) return copies;
+    byte[] range = readRange(objects, parts);
+    if (parts.size() == 1) return List.of(ByteBuffer.wrap(range));
+    // A view would retain the gaps, and the parts that are consumed.
+    List<ByteBuffer> buffers = new ArrayList<>();
+    for (StagedPart part : parts) {
+      int offset = part.offset() - parts.getFirst().offset();
+      buffers.add(ByteBuffer.wrap(Arrays.copyOfRange(range, offset, offset + part.length())));
+    }
+    return buffers;
+  }
+
+  boolean hasCopy(StagedPart part) {
+    return findCopy(part).isPresent();
   }
 
   /** Returns a copy that has {@code part}. Its checksum is not verified. */
-  synchronized Optional<OutputCopy> findCopy(StagedPart part) {
+  private synchronized Optional<OutputCopy> findCopy(StagedPart part) {
     return Optional.ofNullable(copiesByName.get(UploadNames.getFirstName(part.object())))
         .filter(copy -> copy.indexesByOffset().containsKey(part.offset()));
   }
@@ -346,11 +360,15 @@ public final class StagedOutput {
     return ByteBuffer.wrap(readRange(objects, List.of(part)));
   }
 
-  /** Reads adjacent parts of one object and verifies their checksums. */
+  /** Returns the length from the first to the last of {@code parts}, which are in one object. */
+  static int measureRange(List<StagedPart> parts) {
+    return parts.getLast().offset() + parts.getLast().length() - parts.getFirst().offset();
+  }
+
+  /** Reads parts of one object with one request, and verifies their checksums. */
   private static byte[] readRange(ObjectStore objects, List<StagedPart> parts) throws IOException {
     StagedPart first = parts.getFirst();
-    int length = parts.getLast().offset() + parts.getLast().length() - first.offset();
-    byte[] range = objects.getRange(first.object(), first.offset(), length);
+    byte[] range = objects.getRange(first.object(), first.offset(), measureRange(parts));
     for (StagedPart part : parts) verifyChecksum(part, range, part.offset() - first.offset());
     return range;
   }

@@ -8,30 +8,32 @@ import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.Sink;
 import dev.weir.runtime.checkpoint.StagedPart;
-import dev.weir.runtime.publish.Chunk;
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.publish.RowConverter;
 import dev.weir.runtime.publish.StagedOutput;
+import dev.weir.runtime.spill.SpillRefusedException;
 import dev.weir.runtime.spill.SpillStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.function.ObjIntConsumer;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the chunks of {@link RowChunkEncoder}.
  *
- * <p>Invariant: a combination holds about an eighth of the job's heap limit, and spills the rest.
+ * <p>Invariant: a combination holds about an eighth of the job's heap limit. It never waits for
+ * space in the snapshot store, which only its publication may free.
  */
-public record StagedRowConverter(
-    StagedOutput stagedOutput, SpillStore spills, Executor readExecutor) implements RowConverter {
-  private static final int CHUNK_BYTES = 256 << 10;
+public record StagedRowConverter(StagedOutput stagedOutput, SpillStore spills, Scheduler scheduler)
+    implements RowConverter {
+  static final int CHUNK_BYTES = 256 << 10;
   private static final int TABLES_PER_LIMIT = 8;
+  private static final Logger LOG = LoggerFactory.getLogger(StagedRowConverter.class);
 
   @Override
   public ChunkIterator encodeChunks(
@@ -78,88 +80,45 @@ public record StagedRowConverter(
   }
 
   @Override
-  public List<StagedPart> combineParts(List<StagedPart> parts, long checkpoint) throws IOException {
+  public Combination combineParts(List<StagedPart> parts, long checkpoint) throws IOException {
     Map<Shard, List<StagedPart>> partsByShard =
         parts.stream()
             .collect(
                 Collectors.groupingBy(StagedPart::shard, LinkedHashMap::new, Collectors.toList()));
-    ResultWriter result = new ResultWriter(checkpoint);
+    SpillStore scratch = spills.createScratchStore();
     try {
-      for (Map.Entry<Shard, List<StagedPart>> shard : partsByShard.entrySet()) {
-        combineRows(
-            stagedOutput.readChunks(shard.getValue(), readExecutor),
-            checkpoint,
-            (bytes, offset) -> result.appendRow(shard.getKey(), bytes, offset));
-        result.finishChunk(shard.getKey());
-      }
-      result.storeChunks();
-    } catch (UncheckedIOException failure) {
-      throw failure.getCause();
+      List<StagedPart> result =
+          new StoredCombination(stagedOutput, scratch, checkpoint, computeMaxTableBytes())
+              .combineShards(partsByShard, scheduler);
+      scratch.deleteScratchObjects(
+          result.stream().map(StagedPart::object).collect(Collectors.toSet()));
+      return new Combination(result, Map.of());
+    } catch (SpillRefusedException refusal) {
+      LOG.info(
+          "Combining the upserts up to checkpoint {} without the snapshot store: {}",
+          checkpoint,
+          refusal.getMessage());
+      scratch.deleteScratchObjects(Set.of());
     }
-    return result.parts;
+    Map<Shard, Long> rowCounts = new LinkedHashMap<>();
+    for (Map.Entry<Shard, List<StagedPart>> shard : partsByShard.entrySet())
+      rowCounts.put(shard.getKey(), createUnstored(shard.getValue()).countRows());
+    return new Combination(List.of(), rowCounts);
   }
 
-  private void combineRows(ChunkIterator chunks, long checkpoint, ObjIntConsumer<byte[]> action)
-      throws IOException {
-    UpsertRuns runs = new UpsertRuns(spills, checkpoint);
-    UpsertTable table = new UpsertTable();
-    ByteArrayOutput rows = new ByteArrayOutput(0);
-    long maxBytes =
-        Math.min(spills.getBudget().getLimitBytes() / TABLES_PER_LIMIT, UpsertTable.MAX_BYTES);
-    stagedOutput.addHeldBytes(maxBytes);
-    try {
-      for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
-        if (table.getByteCount() > maxBytes && !table.isEmpty()) {
-          runs.spillTable(table);
-          table = new UpsertTable();
-        }
-        RowChunkEncoder.readRows(chunk, rows);
-        table.putRows(rows);
-      }
-      if (runs.isEmpty()) {
-        table.drainRows(action);
-      } else {
-        runs.spillTable(table);
-        runs.drainRows(action);
-      }
-    } finally {
-      stagedOutput.addHeldBytes(-maxBytes);
-    }
+  @Override
+  public ChunkIterator readLastRows(List<StagedPart> shardParts) {
+    return createUnstored(shardParts);
   }
 
-  /** Stores the combined rows, one object at a time. */
-  private final class ResultWriter {
-    final List<StagedPart> parts = new ArrayList<>();
-    private final long checkpoint;
-    private final List<Chunk> chunks = new ArrayList<>();
-    private final ByteArrayOutput rows = new ByteArrayOutput(0);
-    private int rowCount;
+  private UnstoredCombination createUnstored(List<StagedPart> shardParts) {
+    return new UnstoredCombination(
+        stagedOutput,
+        () -> stagedOutput.openReader(shardParts, 1, scheduler).openChunks(shardParts),
+        computeMaxTableBytes());
+  }
 
-    ResultWriter(long checkpoint) {
-      this.checkpoint = checkpoint;
-    }
-
-    void appendRow(Shard shard, byte[] bytes, int offset) {
-      rows.writeBytes(bytes, offset, UpsertCodec.getRowLength(bytes, offset));
-      rowCount++;
-      if (rows.getLength() >= CHUNK_BYTES) finishChunk(shard);
-    }
-
-    void finishChunk(Shard shard) {
-      if (rowCount == 0) return;
-      chunks.add(new Chunk(shard, RowChunkEncoder.takeChunk(rows), rowCount));
-      rowCount = 0;
-      if (Chunk.countBytes(chunks) >= stagedOutput.getObjectBytes()) storeChunks();
-    }
-
-    void storeChunks() {
-      stagedOutput.addHeldBytes(Chunk.countBytes(chunks));
-      try {
-        parts.addAll(
-            stagedOutput.storeChunks(() -> spills.createName(checkpoint, "combined"), chunks));
-      } catch (IOException failure) {
-        throw new UncheckedIOException(failure);
-      }
-    }
+  private long computeMaxTableBytes() {
+    return Math.min(spills.getBudget().getLimitBytes() / TABLES_PER_LIMIT, UpsertTable.MAX_BYTES);
   }
 }

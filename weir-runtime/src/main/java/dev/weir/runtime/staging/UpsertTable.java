@@ -63,7 +63,8 @@ final class UpsertTable {
     }
   }
 
-  private void putRow(int hash, byte[] bytes, int offset) {
+  /** Adds or replaces one row, whose {@link UpsertCodec#hashKey} is {@code hash}. */
+  void putRow(int hash, byte[] bytes, int offset) {
     int slot = findSlot(hash, bytes, offset);
     int length = UpsertCodec.getRowLength(bytes, offset);
     if (slots[slot] != 0) {
@@ -126,6 +127,10 @@ final class UpsertTable {
     drainPages(
         previousPages,
         (bytes, offset) -> putRow(UpsertCodec.hashKey(bytes, offset), bytes, offset));
+  }
+
+  int getKeyCount() {
+    return keyCount;
   }
 
   boolean isEmpty() {

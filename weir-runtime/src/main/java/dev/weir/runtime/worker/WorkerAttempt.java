@@ -231,7 +231,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     Exchange exchange =
         new Exchange(layout, budget, context.links(), context.platform().scheduler(), this);
     var namer =
-        new ObjectNames.Namer(getId().epoch(), context.platform().scheduler().createNonce());
+        ObjectNames.Namer.create(
+            getId().epoch(), deployment.startId(), context.platform().scheduler().createNonce());
     SpillStore spills = new SpillStore(objects, retrier, budget, namer, deployment.workerIndex());
     TaskEnvironment environment =
         new TaskEnvironment(
@@ -267,8 +268,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
                 listSinks(plan),
                 plan.listSources(),
                 stagedOutput,
-                new StagedRowConverter(
-                    stagedOutput, spills, context.platform().scheduler().getReadAheadExecutor()),
+                new StagedRowConverter(stagedOutput, spills, scheduler),
                 context.staleWrites(),
                 this::postReport),
             restorer,

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -81,8 +80,9 @@ class SpilledOutputTest {
       throws IOException {
     List<ByteBuffer> rows = new ArrayList<>();
     ChunkIterator chunks =
-        output.openChunks(
-            parts.stream().filter(part -> part.shard().equals(shard)).toList(), new HashMap<>());
+        StagedOutput.iterateChunks(
+            parts.stream().filter(part -> part.shard().equals(shard)).toList(),
+            part -> output.loadParts(List.of(part)).getFirst());
     for (byte[] bytes = chunks.readChunk(); bytes != null; bytes = chunks.readChunk())
       rows.add(ByteBuffer.wrap(bytes));
     pool.stream()

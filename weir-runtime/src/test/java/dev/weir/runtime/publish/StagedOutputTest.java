@@ -3,6 +3,7 @@ package dev.weir.runtime.publish;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.concurrent.Retrier;
@@ -18,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,7 @@ class StagedOutputTest {
           output.mergeParts(() -> ObjectNames.createName(1, 1, "merged"), parts);
 
       assertThat(readCount).hasValue(2);
-      assertThat(output.openChunks(merged, new HashMap<>()).readChunk()).containsExactly(8, 9);
+      assertThat(openChunks(output, merged, scheduler).readChunk()).containsExactly(8, 9);
     }
   }
 
@@ -78,10 +78,10 @@ class StagedOutputTest {
 
       budget.setLimitBytes(part.length());
       output.releaseCopiesAboveLimit();
-      assertThat(output.openChunks(parts, new HashMap<>()).readChunk()).isEqualTo(rows);
+      assertThat(openChunks(output, parts, scheduler).readChunk()).isEqualTo(rows);
       budget.setLimitBytes(part.length() - 1);
       output.releaseCopiesAboveLimit();
-      assertThatThrownBy(output.openChunks(parts, new HashMap<>())::readChunk)
+      assertThatThrownBy(openChunks(output, parts, scheduler)::readChunk)
           .hasMessageContaining("checksum");
     }
   }
@@ -116,12 +116,17 @@ class StagedOutputTest {
               objects, new Retrier(scheduler), new BufferBudget(1000), (_, _, _) -> {});
       receiver.addCopy(OutputCopy.decodeMessage(frame.array(), 0).copy());
 
-      assertThat(receiver.openChunks(parts.subList(1, 2), new HashMap<>()).readChunk())
-          .isEqualTo(rows);
-      assertThatThrownBy(() -> receiver.loadPart(parts.getFirst()))
+      assertThat(openChunks(receiver, parts.subList(1, 2), scheduler).readChunk()).isEqualTo(rows);
+      assertThatThrownBy(openChunks(receiver, parts.subList(0, 1), scheduler)::readChunk)
           .hasMessageContaining("checksum");
       frame.put(frame.position() - 1, (byte) 0);
-      assertThatThrownBy(() -> receiver.loadPart(parts.getLast())).hasMessageContaining("checksum");
+      assertThatThrownBy(openChunks(receiver, parts.subList(1, 2), scheduler)::readChunk)
+          .hasMessageContaining("checksum");
     }
+  }
+
+  static ChunkIterator openChunks(
+      StagedOutput output, List<StagedPart> parts, ThreadScheduler scheduler) {
+    return output.openReader(parts, 1, scheduler).openChunks(parts);
   }
 }

@@ -18,7 +18,9 @@ public final class ObjectNames {
   public static final String IMPORT_ID_PREFIX = "_import-";
 
   private static final int CHECKPOINT_DIGIT_COUNT = 12;
-  private static final Pattern NAME_PATTERN = Pattern.compile(DATA_PREFIX + "(\\d{12})-e(\\d+)-.+");
+  private static final String START_ID_SEPARATOR = "_";
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(DATA_PREFIX + "(\\d{12})-e(\\d+)-(.+)");
   private static final Pattern MANIFEST_PATTERN =
       Pattern.compile(DATA_PREFIX + "\\d{12}-e\\d+-manifest(-[\\w-]+)?");
 
@@ -33,6 +35,11 @@ public final class ObjectNames {
    * @param nonce random, which keeps apart the objects of jobs that share state or are copies
    */
   public record Namer(long epoch, String nonce) {
+    /** Returns a namer whose names satisfy {@link #hasStartId}. */
+    public static Namer create(long epoch, String startId, String nonce) {
+      return new Namer(epoch, startId + START_ID_SEPARATOR + nonce);
+    }
+
     /** Returns a name that is unique if {@code suffix} is unique within the checkpoint. */
     public String createName(long checkpoint, String suffix) {
       return ObjectNames.createName(checkpoint, epoch, nonce + "-" + suffix);
@@ -83,6 +90,12 @@ public final class ObjectNames {
   /** Returns the epoch in {@code name}, if {@link #createName} created it. */
   public static OptionalLong parseEpoch(String name) {
     return parseNumber(name, 2);
+  }
+
+  /** Returns whether {@code name} is from a {@link Namer#create} with {@code startId}. */
+  public static boolean hasStartId(String name, String startId) {
+    Matcher matcher = NAME_PATTERN.matcher(name);
+    return matcher.matches() && matcher.group(3).startsWith(startId + START_ID_SEPARATOR);
   }
 
   /** Returns {@code name} without a job's prefix and without a table's offset. */

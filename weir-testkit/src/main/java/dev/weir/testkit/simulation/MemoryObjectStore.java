@@ -33,6 +33,7 @@ public final class MemoryObjectStore implements ObjectStore {
   private Consumer<String> writeObserver = _ -> {};
   private BiConsumer<String, Long> rangeReadObserver = (_, _) -> {};
   private long rangeReadCount;
+  private long quotaBytes = Long.MAX_VALUE;
   private boolean refusesDeletions;
   private boolean returnsEmptyListings;
 
@@ -58,6 +59,20 @@ public final class MemoryObjectStore implements ObjectStore {
 
   boolean refusesDeletions() {
     return refusesDeletions;
+  }
+
+  /** A write by a simulated process fails if the store would then exceed {@code quotaBytes}. */
+  public void setQuota(long quotaBytes) {
+    this.quotaBytes = quotaBytes;
+  }
+
+  public long countStoredBytes() {
+    return objects.values().stream().mapToLong(content -> content.length).sum();
+  }
+
+  void checkQuota(int byteCount) throws IOException {
+    if (quotaBytes < Long.MAX_VALUE && countStoredBytes() + byteCount > quotaBytes)
+      throw new IOException("Simulated lack of space");
   }
 
   /** While this is set, each listing is empty. The objects stay readable. */

@@ -31,6 +31,9 @@ public final class RemoteService {
   private final Set<String> nodesWithoutReads = new HashSet<>();
   private Consumer<String> callObserver = _ -> {};
   private final Map<String, Long> readDelayNanosByNode = new HashMap<>();
+  private final Map<String, Long> linkIdleNanosByNode = new HashMap<>();
+  private long oneWayNanos;
+  private long nanosPerByte;
   private double faultProbability;
   private long readPeriodNanos;
   private long lastReadEndNanos;
@@ -110,6 +113,27 @@ public final class RemoteService {
     if (delayNanos != null) loop.sleepFor(delayNanos);
   }
 
+  /** Adds {@code latency} to the round trip of each call. */
+  public void setLatency(Duration latency) {
+    oneWayNanos = latency.toNanos() / 2;
+  }
+
+  /** Limits the link of each node to this server. Both directions share it. */
+  public void setBandwidth(long bytesPerSecond) {
+    nanosPerByte = Duration.ofSeconds(1).toNanos() / bytesPerSecond;
+  }
+
+  /** Blocks until the caller's link has carried its earlier transfers and this one. */
+  void transferBytes(int byteCount) {
+    if (nanosPerByte == 0) return;
+    String nodeName = loop.getCurrentProcess().getNodeName();
+    long endNanos =
+        Math.max(linkIdleNanosByNode.getOrDefault(nodeName, 0L), loop.getNanos())
+            + byteCount * nanosPerByte;
+    linkIdleNanosByNode.put(nodeName, endNanos);
+    loop.sleepFor(endNanos - loop.getNanos());
+  }
+
   /** Makes the server keep its connections, and answer nothing until {@code durationNanos} end. */
   public void freezeServer(long durationNanos) {
     freezeEndNanos = Math.max(freezeEndNanos, loop.getNanos() + durationNanos);
@@ -135,6 +159,7 @@ public final class RemoteService {
   long drawLatencyNanos() {
     boolean isSlow = loop.getNanos() < slowdownEndNanos;
     return Math.max(0, freezeEndNanos - loop.getNanos())
+        + oneWayNanos
         + loop.getRandom()
             .nextLong(MIN_LATENCY_NANOS, isSlow ? slowdownMaxLatencyNanos : BASE_MAX_LATENCY_NANOS);
   }

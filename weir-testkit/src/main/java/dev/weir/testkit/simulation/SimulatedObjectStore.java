@@ -22,12 +22,14 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
   public void putObject(String name, byte[] bytes, int offset, int length) throws IOException {
     SPILL_KIND.matcher(name).results().forEach(kind -> service.countEvent(kind.group(), name));
     service.checkWritable();
+    service.transferBytes(length);
     byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
     callServer(
         "put",
         name,
         () -> {
           if (service.drawFault("rejected put")) throw new IOException("Simulated overload");
+          content.checkQuota(length);
           content.putObject(name, copy);
           return true;
         });
@@ -60,6 +62,7 @@ record SimulatedObjectStore(RemoteService service, MemoryObjectStore content)
               return read.applyEffect();
             });
     service.checkReadable();
+    service.transferBytes(bytes.length);
     return bytes;
   }
 

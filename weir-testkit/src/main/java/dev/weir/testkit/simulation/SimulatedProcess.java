@@ -163,6 +163,14 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public void awaitCompletion(CompletableFuture<?> future) {
+    if (future.isDone()) return;
+    Thread thread = Thread.currentThread();
+    var _ = future.thenRun(() -> loop.scheduleResumption(this, thread, drawDispatchNanos()));
+    loop.suspendAction();
+  }
+
+  @Override
   public void sleepFor(Duration delay) {
     loop.sleepFor(delay.toNanos() + drawDispatchNanos());
   }

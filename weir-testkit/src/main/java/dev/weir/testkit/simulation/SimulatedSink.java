@@ -60,6 +60,8 @@ public final class SimulatedSink implements Sink {
   private final List<Transaction> transactions = new ArrayList<>();
   private final List<Publication> publications = new ArrayList<>();
   private Consumer<Publication> publicationObserver = _ -> {};
+  private long rowNanos;
+  private Optional<Duration> transactionTimeout = Optional.empty();
   private ObjLongConsumer<CommitRecord> transactionObserver = (_, _) -> {};
   private Consumer<CommitRecord> writeObserver = _ -> {};
   private Duration commitInterval = Duration.ZERO;
@@ -100,6 +102,12 @@ public final class SimulatedSink implements Sink {
   /** While it is set, each commit fails and has no effect. */
   public void setRefusesCommits(boolean refuses) {
     refusesCommits = refuses;
+  }
+
+  /** Makes each row take {@code rowTime}, and aborts a transaction that exceeds {@code timeout}. */
+  public void setSpeed(Duration rowTime, Duration timeout) {
+    rowNanos = rowTime.toNanos();
+    transactionTimeout = Optional.of(timeout);
   }
 
   public void setLocation(String newLocation) {
@@ -298,6 +306,7 @@ public final class SimulatedSink implements Sink {
     private final CommitRecord commit;
     private final Map<Shard, Long> rowCounts;
     private final Map<Shard, List<List<Object>>> rowsByShard = new TreeMap<>(SHARD_ORDER);
+    private final long beginNanos = loop.getNanos();
     private boolean isOpen = true;
     private boolean isCommitCalled;
 
@@ -306,6 +315,11 @@ public final class SimulatedSink implements Sink {
       this.session = session;
       this.index = index;
       this.commit = commit;
+    }
+
+    @Override
+    public Optional<Duration> findTimeout() {
+      return transactionTimeout;
     }
 
     @Override
@@ -327,6 +341,10 @@ public final class SimulatedSink implements Sink {
       for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
         List<List<Object>> rows = RowChunks.decodeRows(schema, chunk);
         Arrays.fill(chunk, (byte) 0); // A sink may change a chunk, so the engine must not reuse it.
+        if (rowNanos > 0) loop.sleepFor(rowNanos * rows.size());
+        if (transactionTimeout
+            .filter(timeout -> loop.getNanos() - beginNanos > timeout.toNanos())
+            .isPresent()) throw new IOException("Simulated timeout of a transaction");
         service.callServer(
             "write",
             shard,

@@ -14,6 +14,7 @@ import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.platform.MetadataStore;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
+import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.SimulatedCluster;
@@ -24,6 +25,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +70,45 @@ final class ColdStartTest {
           run.sleepFor(DELAY.multipliedBy(2));
           assertThat(isIntact(original)).isFalse();
         });
+  }
+
+  /** The copy has published nothing, so the original can still save and publish these objects. */
+  @Test
+  void copyKeepsWhatTheOriginalHasWrittenSince() {
+    run.cluster.setSelfContained(false);
+    run.runScript(
+        () -> {
+          run.addRandomKeys(1000, DELAY);
+          run.sleepFor(DELAY.dividedBy(2));
+          run.getSink().setRefusesCommits(true);
+          SimulatedCluster copy = run.createCopy();
+          run.sleepFor(Duration.ofSeconds(5));
+          CheckpointRef original = run.readRecord().checkpoints().saved();
+          run.cluster.getStoredObjects().setQuota(0);
+          Set<String> names = listNames();
+
+          startCopy(copy);
+          restartNode("worker0");
+
+          assertThat(run.readRecord().checkpoints().saved().checkpoint())
+              .isLessThan(original.checkpoint());
+          assertThat(listNames())
+              .containsAll(
+                  names.stream()
+                      .filter(
+                          name ->
+                              ObjectNames.parseCheckpoint(name).orElseThrow()
+                                  == original.checkpoint())
+                      .toList());
+          assertThat(isIntact(original)).isTrue();
+        });
+  }
+
+  private Set<String> listNames() {
+    String prefix = JobRecord.getPrefix(run.readRecord().id());
+    return run.cluster.getStoredObjects().listObjects(prefix + ObjectNames.DATA_PREFIX).stream()
+        .map(object -> object.name().substring(prefix.length()))
+        .collect(Collectors.toSet());
   }
 
   @Test

@@ -150,6 +150,10 @@ public final class AttemptController {
     return savedManifest != null;
   }
 
+  public boolean isOutputChecked() {
+    return isOutputChecked;
+  }
+
   public boolean isRunning() {
     return restoredWorkers.cardinality() == workers.size();
   }

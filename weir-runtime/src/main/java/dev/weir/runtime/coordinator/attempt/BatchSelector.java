@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Loads the next batch of one sink, and extends its range in the job's record where that is
+ * Loads the next batch of one sink, and changes its range in the job's record where that is
  * permitted. Runs in the attempt's event loop.
  *
  * <p>Invariant: a batch has exactly the range of the sink's durable {@link SinkPosition}, and no
@@ -37,7 +37,7 @@ record BatchSelector(
   /**
    * Passes the batch to {@code resultHandler}.
    *
-   * @param maxRowCount up to which the range may be extended; empty if its commit may have been
+   * @param maxRowCount that the range may be changed to hold; empty if its commit may have been
    *     tried
    */
   void selectBatch(OptionalLong maxRowCount, Consumer<PublicationBatch> resultHandler) {
@@ -54,9 +54,9 @@ record BatchSelector(
           List<CheckpointRef> refs = backlog.listRefs(first, maxLast);
           loadBatch(
               refs,
-              maxRowCount.orElse(Long.MAX_VALUE),
+              maxRowCount,
               batch -> {
-                if (batch.getCheckpoint() < recordedLast)
+                if (maxRowCount.isEmpty() && batch.getCheckpoint() < recordedLast)
                   throw new IllegalStateException(
                       "The batch of sink %s ends at checkpoint=%d, expected %d"
                           .formatted(sink, batch.getCheckpoint(), recordedLast));
@@ -68,7 +68,9 @@ record BatchSelector(
   }
 
   private void loadBatch(
-      List<CheckpointRef> refs, long maxRowCount, Consumer<PublicationBatch> resultHandler) {
+      List<CheckpointRef> refs,
+      OptionalLong maxRowCount,
+      Consumer<PublicationBatch> resultHandler) {
     job.manifests()
         .loadManifest(
             refs.getFirst(),
@@ -89,7 +91,8 @@ record BatchSelector(
   }
 
   private PublicationBatch extendBatch(
-      PublicationBatch batch, List<CheckpointRef> refs, long maxRowCount) throws IOException {
+      PublicationBatch batch, List<CheckpointRef> refs, OptionalLong maxRowCount)
+      throws IOException {
     ReadAhead<CheckpointManifest> manifests =
         new ReadAhead<>(
             refs.stream()

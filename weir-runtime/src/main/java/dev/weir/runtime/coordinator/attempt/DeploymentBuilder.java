@@ -49,6 +49,7 @@ public final class DeploymentBuilder {
         placement,
         workerIndex,
         record.checkpoints().nextCheckpoint(),
+        Objects.requireNonNullElse(record.coldStarts().startId(), ""),
         sources,
         partitionCounts,
         selectOperators(manifest, placement, placement.listTasks(workerIndex)),

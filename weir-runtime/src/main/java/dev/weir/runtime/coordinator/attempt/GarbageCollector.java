@@ -66,27 +66,31 @@ public final class GarbageCollector {
   /**
    * Starts a collection if a checkpoint was published or a savepoint deleted since the last one, or
    * if a sweep is due. A job that ends is swept once.
+   *
+   * @param isOutputChecked whether an attempt runs, and no output is ahead of the record. Its
+   *     sweeps then need no publication, for which a full store may have no room.
    */
-  public void collectIfDue() {
+  public void collectIfDue(boolean isOutputChecked) {
     JobRecord record =
         job.getRecord()
             .withCheckpoints(
                 job.getRecord().checkpoints().withRetained(job.retained().listUnrecorded()));
     CheckpointLog log = record.getRetainedCheckpoints();
-    if (isRunning || log.published() == null) return;
+    if (isRunning || (log.published() == null && !isOutputChecked)) return;
     boolean hasChanged =
         log.getPublishedNumber() != collectedLog.getPublishedNumber()
             || log.getCompletedNumber() != collectedLog.getCompletedNumber()
             || !log.savepoints().equals(collectedLog.savepoints());
     needsSweep |=
         record.needsAttempt()
-            ? hasChanged && sweeps.takeDueSweep(record.epoch(), job.leader().getNanos())
+            ? (hasChanged || isOutputChecked)
+                && sweeps.takeDueSweep(record.epoch(), job.leader().getNanos())
             : hasChanged || wasActive;
     wasActive = record.needsAttempt();
-    if (hasChanged || needsSweep) startCollection(record);
+    if (hasChanged || needsSweep) startCollection(record, isOutputChecked);
   }
 
-  private void startCollection(JobRecord record) {
+  private void startCollection(JobRecord record, boolean isOutputChecked) {
     CheckpointLog log = record.getRetainedCheckpoints();
     List<SavedChanges> publishedChanges =
         unappliedChanges.stream()
@@ -100,7 +104,7 @@ public final class GarbageCollector {
     job.leader()
         .loop()
         .runBlocking(
-            () -> deleteGarbage(record, publishedChanges, isSweep, readsMarkers),
+            () -> deleteGarbage(record, publishedChanges, isSweep, readsMarkers, isOutputChecked),
             unlistedNames -> {
               job.reportSuspects(unlistedNames);
               scheduleSavepointCheck();
@@ -170,7 +174,11 @@ public final class GarbageCollector {
 
   /** Returns the referenced names that a sweep has not found. */
   private List<String> deleteGarbage(
-      JobRecord record, List<SavedChanges> publishedChanges, boolean isSweep, boolean readsMarkers)
+      JobRecord record,
+      List<SavedChanges> publishedChanges,
+      boolean isSweep,
+      boolean readsMarkers,
+      boolean isOutputChecked)
       throws IOException {
     CheckpointLog log = record.getRetainedCheckpoints();
     publishedChanges.forEach(finder::applyChanges);
@@ -181,7 +189,10 @@ public final class GarbageCollector {
       if (laterManifest.isPresent()) throw new IOException(laterManifest.get());
     }
     if (readsMarkers) unrecordedShares = markers.listUnrecordedShares(log, audit);
-    List<String> garbage = finder.takeGarbage(log.withRetained(unrecordedShares), audit);
+    List<String> garbage = new ArrayList<>();
+    if (log.published() != null)
+      garbage.addAll(finder.takeGarbage(log.withRetained(unrecordedShares), audit));
+    if (isSweep && isOutputChecked) garbage.addAll(finder.takeLeftovers(record, unrecordedShares));
     job.leader().observeStep(ProtocolStep.GARBAGE_LISTED);
     if (!garbage.isEmpty()) job.objects().deleteObjects(garbage);
     // This follows the deletion, because a full store refuses the write.

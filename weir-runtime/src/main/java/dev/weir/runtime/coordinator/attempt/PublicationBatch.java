@@ -7,12 +7,14 @@ import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.StagedPart;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.ShardAssignment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
@@ -29,6 +31,13 @@ final class PublicationBatch {
   private final JobShape shape;
   private final List<String> streams;
   private final List<StagedPart> parts = new ArrayList<>();
+
+  /**
+   * The rows of the staged shards whose combination is not stored, so that their writers repeat it.
+   */
+  private final Map<Shard, Long> unstoredRowCounts = new LinkedHashMap<>();
+
+  private final CommitEvents events = new CommitEvents();
   private CommitRecord commit;
   private boolean isInputFinished;
   private boolean hasRepeatedKeys;
@@ -40,24 +49,27 @@ final class PublicationBatch {
     shape = first.shape();
     streams = shape.getOutput().findSink(sink).orElseThrow().streams();
     commit = first.createCommitRecord(epoch, sink);
-    addRows(first, selectParts(first));
+    addCheckpoint(first, selectParts(first));
   }
 
   /**
-   * Adds the following checkpoint, unless the batch would exceed {@code maxRowCount} or its keys
-   * lie in other shards. The result for {@link Long#MAX_VALUE} depends only on the manifests.
+   * Adds the following checkpoint, unless its keys lie in other shards or the batch would be too
+   * large. Without {@code maxRowCount}, as for a range that is fixed, the result is that of all
+   * releases.
    */
-  boolean tryAddCheckpoint(CheckpointManifest next, long maxRowCount) {
+  boolean tryAddCheckpoint(CheckpointManifest next, OptionalLong maxRowCount) {
     List<StagedPart> nextParts = selectParts(next);
     CommitRecord nextCommit = next.createCommitRecord(epoch, sink);
     if (!hasSameLayout(next.shape())
         // A new partition joins at the watermark of the preceding commit record.
         || !nextCommit.offsets().keySet().equals(commit.offsets().keySet())
-        || parts.size() + nextParts.size() > MAX_PART_COUNT
-        || stagedRowCount + countRows(nextParts) > maxRowCount) return false;
-    commit = nextCommit.withEarlierRecords(List.of(commit));
+        || parts.size() + nextParts.size() > MAX_PART_COUNT) return false;
+    if (maxRowCount.isPresent()
+        && (stagedRowCount + countRows(nextParts) > maxRowCount.getAsLong()
+            || !events.hasRoomFor(nextCommit))) return false;
+    commit = nextCommit;
     hasRepeatedKeys = true;
-    addRows(next, nextParts);
+    addCheckpoint(next, nextParts);
     return true;
   }
 
@@ -77,7 +89,8 @@ final class PublicationBatch {
         .toList();
   }
 
-  private void addRows(CheckpointManifest manifest, List<StagedPart> newParts) {
+  private void addCheckpoint(CheckpointManifest manifest, List<StagedPart> newParts) {
+    events.addEvents(commit);
     parts.addAll(newParts);
     stagedRowCount += countRows(newParts);
     isInputFinished = manifest.isInputFinished();
@@ -88,7 +101,7 @@ final class PublicationBatch {
   }
 
   CommitRecord getCommit() {
-    return commit;
+    return events.applyTo(commit);
   }
 
   long getCheckpoint() {
@@ -116,11 +129,23 @@ final class PublicationBatch {
     return groupByWorker(parts.stream().filter(this::isUpsert), assignment::getWriter);
   }
 
-  /** Replaces all parts of {@link #assignCombinations}. */
-  void replaceUpserts(List<StagedPart> combinedParts) {
-    parts.removeIf(this::isUpsert);
-    parts.addAll(combinedParts);
+  /** Applies the results for all parts of {@link #assignCombinations}. */
+  void replaceUpserts(List<Report.ShardsCombined> results) {
+    results.stream()
+        .flatMap(result -> result.unstoredShards().stream())
+        .forEach(rows -> unstoredRowCounts.put(rows.shard(), rows.rowCount()));
+    parts.removeIf(part -> isUpsert(part) && !isUncombined(part));
+    results.forEach(result -> parts.addAll(result.parts()));
     hasRepeatedKeys = false;
+  }
+
+  /** Returns whether writers must combine upserts, because the store has refused the result. */
+  boolean hasUncombinedParts() {
+    return !unstoredRowCounts.isEmpty();
+  }
+
+  private boolean isUncombined(StagedPart part) {
+    return unstoredRowCounts.containsKey(part.shard());
   }
 
   private boolean isUpsert(StagedPart part) {
@@ -129,23 +154,49 @@ final class PublicationBatch {
 
   List<Command.ShardRows> countShardRows() {
     Map<Shard, Long> rowCounts = new LinkedHashMap<>();
-    parts.forEach(
-        part -> rowCounts.merge(shape.getSinkShard(part.shard()), part.rowCount(), Long::sum));
+    for (StagedPart part : parts) {
+      if (!isUncombined(part))
+        rowCounts.merge(shape.getSinkShard(part.shard()), part.rowCount(), Long::sum);
+    }
+    unstoredRowCounts.forEach(
+        (shard, rowCount) -> rowCounts.merge(shape.getSinkShard(shard), rowCount, Long::sum));
     return rowCounts.entrySet().stream()
         .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
         .toList();
   }
 
-  /**
-   * Returns the parts, in the sink's shards, by writer. Unless {@code isShared}, that is {@code
-   * primaryIndex}.
-   */
+  /** Returns the parts by writer. Unless {@code isShared}, that is {@code primaryIndex}. */
   SortedMap<Integer, List<StagedPart>> assignWrites(
       Placement placement, boolean isShared, int primaryIndex) {
     ShardAssignment assignment = new ShardAssignment(placement, shape.shardCounts());
     return groupByWorker(
-        parts.stream().map(part -> part.withShard(shape.getSinkShard(part.shard()))),
-        isShared ? assignment::getWriter : _ -> primaryIndex);
+        parts.stream(),
+        isShared ? shard -> assignment.getWriter(shape.getSinkShard(shard)) : _ -> primaryIndex);
+  }
+
+  /** Returns those of a writer's parts that it copies, in the sink's shards. */
+  List<StagedPart> listCopiedParts(List<StagedPart> writerParts) {
+    return writerParts.stream()
+        .filter(part -> !isUncombined(part))
+        .map(this::moveToSinkShard)
+        .toList();
+  }
+
+  /** Returns the others, with a list for each staged shard. */
+  List<List<StagedPart>> listUncombinedParts(List<StagedPart> writerParts) {
+    return List.copyOf(
+        writerParts.stream()
+            .filter(this::isUncombined)
+            .collect(
+                Collectors.groupingBy(
+                    StagedPart::shard,
+                    LinkedHashMap::new,
+                    Collectors.mapping(this::moveToSinkShard, Collectors.toList())))
+            .values());
+  }
+
+  private StagedPart moveToSinkShard(StagedPart part) {
+    return part.withShard(shape.getSinkShard(part.shard()));
   }
 
   private static SortedMap<Integer, List<StagedPart>> groupByWorker(

@@ -75,7 +75,7 @@ final class PublicationController {
   private final RecoveryTrace trace;
   private final BitSet busyWriters = new BitSet();
   private final PublicationEstimate estimate = new PublicationEstimate();
-  private final List<StagedPart> combinedParts = new ArrayList<>();
+  private final List<Report.ShardsCombined> combinations = new ArrayList<>();
   private Phase phase = Phase.IDLE;
   private int primaryIndex;
 
@@ -89,6 +89,9 @@ final class PublicationController {
 
   /** The staged rows of the latest batch, which predict those of one that is being loaded. */
   private long rowCount;
+
+  /** Limits the batches from a write that has timed out to the next publication. */
+  private long retryRowCount = Long.MAX_VALUE;
 
   private Duration sinkTimeout = Duration.ZERO;
   private long beginNanos;
@@ -262,7 +265,7 @@ final class PublicationController {
     return sinkTimeout.toMillis() == Long.MAX_VALUE
         ? output.maxCombinedRows()
         : Math.min(
-            output.maxCombinedRows(),
+            Math.min(output.maxCombinedRows(), retryRowCount),
             estimate.estimateRowCount(sinkTimeout.dividedBy(TIMEOUT_DIVISOR)));
   }
 
@@ -271,7 +274,7 @@ final class PublicationController {
     rowCount = next.getStagedRowCount();
     tryNumber++;
     phase = Phase.COMBINING;
-    combinedParts.clear();
+    combinations.clear();
     sendParts(
         next.assignCombinations(placement),
         (_, parts) ->
@@ -319,10 +322,10 @@ final class PublicationController {
         || phase == Phase.LOADING) return;
     switch (report) {
       case Report.ShardsCombined combined -> {
-        combinedParts.addAll(combined.parts());
+        combinations.add(combined);
         busyWriters.clear(workerIndex);
         if (!busyWriters.isEmpty()) return;
-        getBatch().replaceUpserts(combinedParts);
+        getBatch().replaceUpserts(combinations);
         beginTransaction();
       }
       case Report.PublicationBegun begun -> {
@@ -347,11 +350,19 @@ final class PublicationController {
           primaryIndex = (primaryIndex + 1) % workers.size();
         }
         if (!isDown()) listener.recordFailedWorker(workers.get(workerIndex));
+        if (phase == Phase.WRITING) recordFailedWrite();
         refusalCount = failed.isEpochRefused() ? refusalCount + 1 : 0;
         if (refusalCount == MAX_REFUSAL_COUNT) listener.handleRefusedEpoch(failed.failure());
         else scheduleRetry(failed.failure());
       }
     }
+  }
+
+  /** The next try gets a smaller or faster batch, if this one may have exceeded the timeout. */
+  private void recordFailedWrite() {
+    if (job.leader().getMillisSince(beginNanos) < sinkTimeout.toMillis() / 2) return;
+    retryRowCount = rowCount / TIMEOUT_DIVISOR;
+    if (!mayBeCommitted() || getBatch().hasUncombinedParts()) batch = null;
   }
 
   private void assignShards() {
@@ -369,7 +380,8 @@ final class PublicationController {
                 tryNumber,
                 workerIndex == primaryIndex ? null : sharedHandle,
                 current.needsEncoding() ? current.getCheckpoint() : null,
-                parts));
+                current.listCopiedParts(parts),
+                current.listUncombinedParts(parts)));
     commitIfWritten();
   }
 
@@ -409,6 +421,7 @@ final class PublicationController {
     job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
     phase = Phase.WAITING;
     hasPublished = true;
+    retryRowCount = Long.MAX_VALUE;
     failureCount = 0;
     refusalCount = 0;
     outage = null;

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -32,7 +33,11 @@ public final class Publications {
   /** How long a planned change waits for the sinks that keep up, if any may fall behind. */
   private static final Duration MAX_PLANNED_WAIT = Duration.ofSeconds(2);
 
+  /** How long the other sinks wait after a cold start, while an outage prevents each save. */
+  private static final Duration MAX_SAVE_WAIT = Duration.ofSeconds(30);
+
   private final JobContext job;
+  private final BooleanSupplier hasOutage;
   private final OutputShape output;
   private final AttemptListener listener;
   private final CheckpointBacklog backlog;
@@ -54,6 +59,10 @@ public final class Publications {
     this.job = job;
     this.output = output;
     this.listener = listener;
+    hasOutage =
+        () ->
+            retrier.findOutage().isPresent()
+                || workers.stream().anyMatch(worker -> worker.hasOutage(attempt));
     backlog = new CheckpointBacklog(job, loop, retrier);
     saveNanos = job.leader().getNanos();
     for (OutputShape.SinkShape sink : output.sinks())
@@ -132,7 +141,14 @@ public final class Publications {
         && (first.isBehind()
             || (job.getRecord().goal().state().isActive()
                 && !listener.isHaltPending()
-                && findFullSink().isEmpty()));
+                && findFullSink().isEmpty()
+                && !isSaveBlocked()));
+  }
+
+  /** The backlogs of the other sinks may have filled the snapshot store. */
+  private boolean isSaveBlocked() {
+    return job.leader().getMillisSince(saveNanos) >= MAX_SAVE_WAIT.toMillis()
+        && hasOutage.getAsBoolean();
   }
 
   /** A running job does this with its next save. */

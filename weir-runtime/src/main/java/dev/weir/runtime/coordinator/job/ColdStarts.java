@@ -26,11 +26,16 @@ record ColdStarts(JobContext job, GarbageCollector collector) {
             || log.attemptTerm() == term
             || job.leader().workers().listResponsive().stream()
                 .anyMatch(worker -> worker.hasRunSince(log.attemptTerm()));
+    // A copy of a self-contained directory has its own snapshot store.
+    String startId =
+        log.startId() != null && (isRemembered || job.leader().settings().isSelfContained())
+            ? log.startId()
+            : job.leader().platform().scheduler().createNonce();
     return next.withColdStarts(
         isRemembered
-            ? new ColdStartLog(term, log.firstCheckpoint(), log.startCheckpoints())
+            ? new ColdStartLog(term, startId, log.firstCheckpoint(), log.startCheckpoints())
             : new ColdStartLog(
-                term, next.checkpoints().nextCheckpoint(), addStartCheckpoint(previous)));
+                term, startId, next.checkpoints().nextCheckpoint(), addStartCheckpoint(previous)));
   }
 
   private List<StartCheckpoint> addStartCheckpoint(JobRecord record) {

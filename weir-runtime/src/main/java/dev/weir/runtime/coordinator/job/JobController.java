@@ -307,7 +307,7 @@ public final class JobController implements AttemptListener {
     completePlannedChanges();
     if (isActive()) placements.recordFailedLoads();
     reconcileJob();
-    collector.collectIfDue();
+    collectGarbage();
     definitions.collectIfDue();
     leftovers.deleteIfDue();
     coldStarts.releaseIfDue();
@@ -362,6 +362,10 @@ public final class JobController implements AttemptListener {
     if (report instanceof Report.Failed failed && failed.failure().damagedObject() != null)
       verifier.recordDamage(List.of(failed.failure().damagedObject()));
     getAttempt().orElseThrow().handleReport(worker, report);
+  }
+
+  private void collectGarbage() {
+    collector.collectIfDue(getAttempt().filter(AttemptController::isOutputChecked).isPresent());
   }
 
   private void raiseEpoch() {
@@ -691,7 +695,7 @@ public final class JobController implements AttemptListener {
       completePlannedChanges();
     }
     publicationWaits.completeWaits();
-    collector.collectIfDue();
+    collectGarbage();
     reconcileJob();
   }
 
