@@ -20,8 +20,18 @@ import org.slf4j.LoggerFactory;
 final class CallWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(CallWatchdog.class);
 
+  private static final int POLLS_PER_INTERVAL = 5;
+
+  /**
+   * What a call waits for, and how far it has come.
+   *
+   * @param isDefinite whether the server does not have the call at all, as on a half-open
+   *     connection
+   */
+  record Stall(String description, boolean isDefinite) {}
+
   private final Duration checkInterval;
-  private final Supplier<Optional<String>> stallFinder;
+  private final Supplier<Optional<Stall>> stallFinder;
   private volatile @Nullable Socket socket;
   private volatile @Nullable String stallDescription;
 
@@ -31,11 +41,11 @@ final class CallWatchdog {
   }
 
   /**
-   * Creates a watchdog that calls {@code stallFinder} after each {@code checkInterval} of a call.
-   * That returns nothing if the server is working, and otherwise what it waits for and how far it
-   * has come. The call is ended when two successive results are equal.
+   * Creates a watchdog that calls {@code stallFinder} several times in each {@code checkInterval}
+   * of a call. That returns nothing if the server is working. The call is ended when a definite
+   * stall is found twice, or when another one has lasted a whole interval after the first.
    */
-  CallWatchdog(Duration checkInterval, Supplier<Optional<String>> stallFinder) {
+  CallWatchdog(Duration checkInterval, Supplier<Optional<Stall>> stallFinder) {
     this.checkInterval = checkInterval;
     this.stallFinder = stallFinder;
   }
@@ -52,10 +62,7 @@ final class CallWatchdog {
     } catch (SQLException exception) {
       String description = stallDescription;
       if (description == null) throw exception;
-      throw new SQLException(
-          "No response for %d s: %s".formatted(2 * checkInterval.toSeconds(), description),
-          PSQLState.CONNECTION_FAILURE.getState(),
-          exception);
+      throw new SQLException(description, PSQLState.CONNECTION_FAILURE.getState(), exception);
     } finally {
       completion.countDown();
     }
@@ -72,19 +79,31 @@ final class CallWatchdog {
   }
 
   private void watchCall(CountDownLatch completion) {
-    Optional<String> previousStall = Optional.empty();
-    long checkStartNanos = System.nanoTime();
+    Optional<Stall> previousStall = Optional.empty();
+    long startNanos = System.nanoTime();
+    long pollNanos = checkInterval.toNanos() / POLLS_PER_INTERVAL;
+    long checkStartNanos = startNanos;
+    long stallStartNanos = startNanos;
     try {
       while (!completion.await(
-          checkInterval.toNanos() - (System.nanoTime() - checkStartNanos), TimeUnit.NANOSECONDS)) {
+          pollNanos - (System.nanoTime() - checkStartNanos), TimeUnit.NANOSECONDS)) {
         checkStartNanos = System.nanoTime();
-        Optional<String> stall = stallFinder.get();
-        if (stall.isPresent() && stall.equals(previousStall) && completion.getCount() > 0) {
-          stallDescription = stall.get();
+        Optional<Stall> stall = stallFinder.get();
+        if (stall.isEmpty() || !stall.equals(previousStall)) {
+          stallStartNanos = checkStartNanos;
+          previousStall = stall;
+        } else if (completion.getCount() > 0
+            && (stall.get().isDefinite()
+                || (checkStartNanos - stallStartNanos >= checkInterval.toNanos()
+                    && checkStartNanos - startNanos >= 2 * checkInterval.toNanos()))) {
+          stallDescription =
+              "No response for %d s: %s"
+                  .formatted(
+                      TimeUnit.NANOSECONDS.toSeconds(checkStartNanos - startNanos),
+                      stall.get().description());
           closeSocket();
           return;
         }
-        previousStall = stall;
       }
     } catch (InterruptedException _) {
       closeSocket();

@@ -1,6 +1,7 @@
 package dev.weir.connectors.postgres;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.postgres.CallWatchdog.Stall;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -40,6 +41,8 @@ final class Database implements AutoCloseable {
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(50);
 
   private static final Duration STALL_QUERY_CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private static final String IDLE_BACKEND = "the connection is silent, and its backend is idle";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
 
@@ -185,11 +188,12 @@ final class Database implements AutoCloseable {
   }
 
   private static CallWatchdog createCheckWatchdog() {
-    return new CallWatchdog(STALL_QUERY_CHECK_INTERVAL, () -> Optional.of("the server is silent"));
+    return new CallWatchdog(
+        STALL_QUERY_CHECK_INTERVAL, () -> Optional.of(new Stall("the server is silent", false)));
   }
 
   /** Asks on a second connection why the backend of {@code applicationName} does not work. */
-  private static Optional<String> findStall(
+  private static Optional<Stall> findStall(
       PostgresLocation location, @Nullable String password, String applicationName) {
     try (Database database =
         openConnection(location, password, applicationName + "-check", createCheckWatchdog())) {
@@ -199,17 +203,21 @@ final class Database implements AutoCloseable {
               SELECT CASE
                 WHEN wait_event = 'SyncRep' THEN 'the server waits for a synchronous standby'
                 WHEN wait_event_type = 'Lock' THEN 'the server waits for a lock'
-                WHEN wait_event_type = 'Client' OR state LIKE 'idle%' THEN 'the connection is silent'
+                WHEN state LIKE 'idle%' THEN ?
+                WHEN wait_event_type = 'Client' THEN 'the connection is silent'
                   || coalesce(' after ' || bytes_processed || ' bytes of a COPY', '')
               END FROM pg_stat_activity LEFT JOIN pg_stat_progress_copy USING (pid)
               WHERE application_name = ?
               """,
-              applicationName);
-      if (stalls.isEmpty()) return Optional.of("the server has lost the connection");
-      return stalls.contains("") ? Optional.empty() : Optional.of(stalls.getFirst());
+              IDLE_BACKEND, applicationName);
+      if (stalls.isEmpty())
+        return Optional.of(new Stall("the server has lost the connection", true));
+      return stalls.contains("")
+          ? Optional.empty()
+          : Optional.of(new Stall(stalls.getFirst(), stalls.getFirst().equals(IDLE_BACKEND)));
     } catch (SQLException exception) {
       LOGGER.warn("Cannot check connection {}: {}", applicationName, exception.toString());
-      return Optional.of("a second connection failed too");
+      return Optional.of(new Stall("a second connection failed too", false));
     }
   }
 

@@ -98,6 +98,25 @@ class PostgresConnectionTest {
     }
   }
 
+  /** The stopped backend never gets the statement, as on a half-open connection. */
+  @Test
+  void endsCallThatBackendHasNotReceivedBeforeTwoIntervals() throws Exception {
+    try (Database database =
+        Database.openConnection(
+            createLocation(server.getPort(), "require"),
+            server.getPassword(),
+            CHECK_INTERVAL.multipliedBy(5))) {
+      String pid = database.queryValues("SELECT pg_backend_pid()").getFirst();
+      sendSignal("STOP", pid);
+      try {
+        assertThatThrownBy(() -> database.queryValues("SELECT 1"))
+            .hasMessageMatching("No response for 1?\\d s: .* its backend is idle");
+      } finally {
+        sendSignal("CONT", pid);
+      }
+    }
+  }
+
   /** This is the response of a server that cannot fork a backend. */
   @Test
   void retriesErrorResponseToTlsRequest() throws Exception {
