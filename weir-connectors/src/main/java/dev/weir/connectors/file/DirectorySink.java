@@ -13,6 +13,7 @@ import dev.weir.api.sink.SinkTransaction;
 import java.io.IOException;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +77,7 @@ public final class DirectorySink implements Sink {
   /** A volume may be mounted read-only on one machine. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    checkMounted();
     var _ = readLastCommit();
     Path staging = output.getStagingRoot();
     Path directory = Files.exists(staging) ? staging : output.path();
@@ -94,6 +96,7 @@ public final class DirectorySink implements Sink {
 
   @Override
   public SinkSession openSession(SessionContext context) throws IOException {
+    checkMounted();
     SessionDirectory directory;
     try {
       directory = SessionDirectory.openSession(output.getStagingRoot(), context);
@@ -110,6 +113,15 @@ public final class DirectorySink implements Sink {
         .map(output.path()::resolve)
         .ifPresent(lastEntries::add);
     return new Session(directory, lastCommit, lastEntries);
+  }
+
+  /** {@link #prepareStreams} has left an entry, so an empty directory is a bare mount point. */
+  private void checkMounted() throws IOException {
+    if (Files.exists(output.getStagingRoot()) || output.readLastCommit().isPresent()) return;
+    throw new JobHaltedException(
+        "The output %s is behind the state: it is absent or empty. Mount it on every worker, or restore it, and resume the job."
+            .formatted(output.path()),
+        new NoSuchFileException(output.getStagingRoot().toString()));
   }
 
   private static void checkStreamName(String name) {

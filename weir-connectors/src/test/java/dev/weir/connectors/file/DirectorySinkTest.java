@@ -26,6 +26,7 @@ import dev.weir.api.sink.SinkTransaction;
 import dev.weir.connectors.FencingContract;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,16 @@ class DirectorySinkTest extends FencingContract {
     Files.createSymbolicLink(output.resolve("_staging"), Path.of("/proc/sys"));
 
     assertThatThrownBy(() -> sink.checkReachable(List.of())).hasMessageContaining("_staging");
+  }
+
+  @Test
+  void writesNothingBelowBareMountPoint() throws IOException {
+    Files.delete(output.resolve("_staging"));
+
+    assertThatThrownBy(() -> sink.checkReachable(List.of())).hasMessageContaining("Mount it");
+    assertThatThrownBy(() -> sink.openSession(createContext(1)))
+        .hasCauseInstanceOf(NoSuchFileException.class);
+    assertThat(output).isEmptyDirectory();
   }
 
   @Test

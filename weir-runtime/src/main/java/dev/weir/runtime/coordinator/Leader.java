@@ -21,6 +21,7 @@ import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ServerId;
 import dev.weir.runtime.protocol.StaleWriteCounter;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
@@ -41,6 +42,11 @@ final class Leader {
 
   /** How long no further worker must have connected, before the leader counts as short of them. */
   private static final int SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(5));
+
+  /**
+   * Within this time, tasks leave a worker that is cut off from the store if another is connected.
+   */
+  private static final int STORE_STALL_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
 
   private static final Duration JAR_COLLECTION_PERIOD = Duration.ofHours(6);
 
@@ -70,6 +76,7 @@ final class Leader {
   private long confirmationNanos;
   private long confirmedLossCount;
   private int shortageTickCount;
+  private int storeStallTickCount;
   private int workerCount;
 
   Leader(
@@ -235,11 +242,20 @@ final class Leader {
                 && jobs.streamAttempts().findAny().isEmpty()
                 && jobs.listJobs().stream().anyMatch(JobController::needsWorkers));
     shortageTickCount = isShort ? shortageTickCount + 1 : 0;
+    List<AttemptController> attempts = jobs.streamAttempts().toList();
+    boolean isStalled =
+        !attempts.isEmpty()
+            && attempts.stream()
+                .allMatch(attempt -> attempt.findStall(ServerId.STORES::equals).isPresent())
+            && storeCheck.isReachable();
+    storeStallTickCount = isStalled ? storeStallTickCount + 1 : 0;
   }
 
   /** Returns what this leader lacks. While any job can make progress, that is nothing. */
   LeaderElection.Connectivity getConnectivity() {
     if (shortageTickCount >= SHORTAGE_TICKS) return LeaderElection.Connectivity.LACKS_WORKERS;
+    if (storeStallTickCount >= STORE_STALL_TICKS)
+      return LeaderElection.Connectivity.LACKS_USABLE_WORKERS;
 
     return storeCheck.isCutOff()
         ? LeaderElection.Connectivity.LACKS_SNAPSHOT_STORE
@@ -331,6 +347,9 @@ final class Leader {
         jobs.findClaimedJob(passed.jobName())
             .ifPresent(job -> job.getSupervisor().recordPass(worker, passed));
       }
+      case Report.ServerProbed result when worker != null ->
+          jobs.findClaimedJob(result.jobName())
+              .ifPresent(job -> job.getServerSupervisor().recordResult(worker, result));
       case Report.StoreReport answer when worker != null ->
           context.storeRequests().handleReport(worker, answer);
       case Report.AttemptReport attemptReport when worker != null ->

@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -49,6 +50,15 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
       for (int byteCount = 0; byteCount < DISK_BYTES; )
         byteCount += file.write(ByteBuffer.wrap(block));
       file.force(false);
+    }
+  }
+
+  @Override
+  public void probeDirectory() {
+    try {
+      Files.delete(Files.createTempFile(directory, "probe-", null));
+    } catch (IOException _) {
+      // A failure is a response.
     }
   }
 

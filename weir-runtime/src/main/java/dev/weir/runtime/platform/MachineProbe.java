@@ -10,6 +10,9 @@ public interface MachineProbe {
   /** Blocks until a fixed number of bytes is on the local disk. */
   void probeDisk() throws IOException;
 
+  /** Blocks while the local disk hangs. A worker continues with one that fails at once. */
+  void probeDirectory();
+
   /** Returns how many bytes a probe of the link sends. */
   int getLinkProbeByteCount();
 

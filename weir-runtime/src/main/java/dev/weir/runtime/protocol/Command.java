@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobShape;
 import dev.weir.runtime.checkpoint.OperatorSnapshot;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StagedPart;
@@ -89,18 +90,15 @@ public sealed interface Command {
     }
   }
 
-  /**
-   * Checks that the worker reaches all servers of a job. Only a success is reported. {@code
-   * sources} is empty if the leader has not read the manifest. The sinks of {@code skippedStreams}
-   * are down for several workers, and are not asked.
-   */
+  /** Asks for a {@link Report.ServerProbed} of each of a job's {@code servers}. */
   record Probe(
       String jobId,
       String jobName,
       String definitionObject,
       List<SourceSnapshot> sources,
       Placement placement,
-      List<String> skippedStreams,
+      OutputShape output,
+      List<ServerId> servers,
       long roundNumber)
       implements Command {}
 

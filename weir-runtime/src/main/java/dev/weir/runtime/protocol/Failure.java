@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.file.FileSystemException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  *     has passed the failure; 0 means never
  * @param position the record that was being processed, or null
  * @param damagedObject the object whose damage or loss makes the failure fatal, or null
+ * @param mayBeLocal whether the failure is fatal because of a path that this worker cannot use,
+ *     which may be mounted on the others
  */
 public record Failure(
-    String message, int haltCount, @Nullable Position position, @Nullable String damagedObject) {
+    String message,
+    int haltCount,
+    @Nullable Position position,
+    @Nullable String damagedObject,
+    boolean mayBeLocal) {
   /** An input record. The partition may be one of any source. */
   public record Position(int partition, long offset) {}
 
@@ -37,11 +44,12 @@ public record Failure(
   }
 
   public Failure(String message, int haltCount) {
-    this(message, haltCount, null, null);
+    this(message, haltCount, null, null, false);
   }
 
   public Failure withPosition(int partition, long offset) {
-    return new Failure(message, haltCount, new Position(partition, offset), damagedObject);
+    return new Failure(
+        message, haltCount, new Position(partition, offset), damagedObject, mayBeLocal);
   }
 
   /**
@@ -99,7 +107,7 @@ public record Failure(
    */
   public Failure tolerateDamageOfEpoch(long epoch) {
     return damagedObject != null && ObjectNames.parseEpoch(damagedObject).orElse(-1) == epoch
-        ? new Failure(message, CODE_HALT_COUNT, position, null)
+        ? new Failure(message, CODE_HALT_COUNT, position, null, false)
         : this;
   }
 
@@ -140,7 +148,12 @@ public record Failure(
         .findFirst()
         .map(
             cause ->
-                new Failure(String.valueOf(cause.getMessage()), 1, null, findDamagedObject(cause)));
+                new Failure(
+                    String.valueOf(cause.getMessage()),
+                    1,
+                    null,
+                    findDamagedObject(cause),
+                    streamCauses(cause).anyMatch(FileSystemException.class::isInstance)));
   }
 
   /** A halt after repeated reads has the last read's failure as its cause. */

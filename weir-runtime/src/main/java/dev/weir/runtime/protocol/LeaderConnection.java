@@ -5,6 +5,7 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.platform.ConnectionListener;
 import dev.weir.runtime.platform.Platform;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +34,8 @@ public final class LeaderConnection {
 
   /** After this many ticks a standby has replaced a dead leader, so a silent one is cut off. */
   private static final int UNREACHABLE_TICKS = 4 * Timeouts.SILENCE_TICKS;
+
+  private static final int REPORT_PERIOD_TICKS = Timeouts.countTicks(Duration.ofSeconds(15));
 
   private static final int REPORTED_CLOSE_COUNT = 10;
 
@@ -64,6 +67,7 @@ public final class LeaderConnection {
   private volatile int unreachableTickCount;
 
   private long reportedTerm;
+  private int ticksSinceReport;
   private boolean isReporting;
   private int ticksSinceLookup;
   private boolean isLookingUp;
@@ -112,9 +116,13 @@ public final class LeaderConnection {
     return unreachableTickCount;
   }
 
-  /** Records in the metadata store that the leader is unreachable, if it is. Call it each tick. */
+  /**
+   * Records in the metadata store that the leader is unreachable, while it is. Call it each tick.
+   */
   public void reportIfUnreachable() {
-    if (unreachableTickCount < UNREACHABLE_TICKS || term <= reportedTerm || isReporting) return;
+    if (unreachableTickCount < UNREACHABLE_TICKS || term == 0 || isReporting) return;
+    if (term <= reportedTerm && ++ticksSinceReport < REPORT_PERIOD_TICKS) return;
+    ticksSinceReport = 0;
     isReporting = true;
     long unreachableTerm = term;
     loop.runBlocking(

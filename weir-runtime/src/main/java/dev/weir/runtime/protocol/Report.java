@@ -51,7 +51,7 @@ public sealed interface Report {
    * Follows every second ping, from the worker's event loop. {@code isDraining} tells whether any
    * leader has sent a drain command. {@code processorShare} is the fraction of the machine's
    * processor time that the process has used since the previous heartbeat. {@code clockMillis} is
-   * its monotonic clock.
+   * its monotonic clock. {@code stalls} are those of {@code attempts}.
    */
   record Heartbeat(
       List<AttemptMetrics> attempts,
@@ -60,7 +60,8 @@ public sealed interface Report {
       Readiness readiness,
       double processorShare,
       ClusterStatus.WorkerUsage usage,
-      @Nullable Long clockMillis)
+      @Nullable Long clockMillis,
+      List<ServerStall> stalls)
       implements Report {}
 
   /**
@@ -96,7 +97,7 @@ public sealed interface Report {
   record PrepareFailed(String requestId, Failure failure, boolean isOutage) implements Report {}
 
   /**
-   * A {@link Command.Probe} or {@link Command.ProbeMachine} has passed.
+   * A {@link Command.ProbeMachine} has passed.
    *
    * @param padding the payload of a probe of the link
    */
@@ -105,6 +106,10 @@ public sealed interface Report {
 
   /** A {@link Command.ProbeStore} has passed. */
   record StoreProbePassed(long roundNumber) implements Report {}
+
+  /** The result of a {@link Command.Probe} for one server. */
+  record ServerProbed(String jobName, ServerId server, long roundNumber, boolean hasPassed)
+      implements Report {}
 
   /** Answers a {@link Command.StoreCommand}. */
   sealed interface StoreReport extends Report {

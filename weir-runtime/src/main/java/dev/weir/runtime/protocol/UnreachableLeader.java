@@ -19,14 +19,22 @@ public record UnreachableLeader(long term) {
     return coversTerm(metadata.readEntry(KEY), term);
   }
 
+  /** Returns a number that changes with each report. Blocks. */
+  public static long readVersion(MetadataStore metadata) throws IOException {
+    return getVersion(metadata.readEntry(KEY));
+  }
+
   /** Returns whether {@code term} is reported after the call. Blocks. */
   static boolean reportTerm(MetadataStore metadata, long term) throws IOException {
     Optional<MetadataStore.Entry> entry = metadata.readEntry(KEY);
-    return coversTerm(entry, term)
+    return coversTerm(entry, term + 1)
         || metadata.compareAndSet(
-            KEY,
-            entry.map(MetadataStore.Entry::version).orElse(MetadataStore.ABSENT),
-            FORMAT.encodeDocument(new UnreachableLeader(term)));
+            KEY, getVersion(entry), FORMAT.encodeDocument(new UnreachableLeader(term)))
+        || isReported(metadata, term);
+  }
+
+  private static long getVersion(Optional<MetadataStore.Entry> entry) {
+    return entry.map(MetadataStore.Entry::version).orElse(MetadataStore.ABSENT);
   }
 
   private static boolean coversTerm(Optional<MetadataStore.Entry> entry, long term)

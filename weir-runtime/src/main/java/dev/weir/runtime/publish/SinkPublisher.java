@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ final class SinkPublisher implements SessionContext {
   /** Null unless shards are being written. */
   private final AtomicReference<@Nullable DeliveryTimer> deliveryTimer = new AtomicReference<>();
 
+  private final AtomicLong readChunkCount = new AtomicLong();
   private boolean isEpochRefused;
 
   /** Null while the session is in {@link #slot}. */
@@ -222,7 +224,7 @@ final class SinkPublisher implements SessionContext {
                   stagedOutput,
                   command,
                   converter,
-                  (shard, chunks) -> encodeChunks(command, shard, chunks),
+                  (shard, chunks) -> countChunks(encodeChunks(command, shard, chunks)),
                   platform.scheduler())
               .copyShards(
                   failure -> {
@@ -242,6 +244,17 @@ final class SinkPublisher implements SessionContext {
                     }
                   });
         });
+  }
+
+  private ChunkIterator countChunks(ChunkIterator chunks) {
+    return () -> {
+      readChunkCount.incrementAndGet();
+      return chunks.readChunk();
+    };
+  }
+
+  long getReadChunkCount() {
+    return readChunkCount.get();
   }
 
   private ChunkIterator encodeChunks(

@@ -68,6 +68,11 @@ public final class SinkPublishers {
         .orElse(0);
   }
 
+  /** Returns a number that rises while a write to {@code sink} makes progress. */
+  public long getReadChunkCount(String sink) {
+    return Objects.requireNonNull(publishersBySink.get(sink), sink).getReadChunkCount();
+  }
+
   /** Returns a failure that affects neither the job nor its output. */
   public Optional<String> findWarning() {
     return publishersBySink.values().stream()

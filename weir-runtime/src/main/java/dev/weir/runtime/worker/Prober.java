@@ -4,9 +4,13 @@ import dev.weir.runtime.control.ClusterStatus;
 import dev.weir.runtime.platform.MachineProbe;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ServerId;
 import dev.weir.runtime.protocol.StoreProbe;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,8 +18,14 @@ import org.slf4j.LoggerFactory;
 final class Prober {
   private static final Logger LOG = LoggerFactory.getLogger(Prober.class);
 
+  /** Each probe holds a thread, which a hung mount never releases. Others time out before this. */
+  private static final int MAX_ACTIVE_PROBE_COUNT = 64;
+
+  private record ProbeKey(String jobId, ServerId server) {}
+
   private final WorkerContext context;
   private final MachineProbe machine;
+  private final Map<ProbeKey, Integer> activeProbeCounts = new HashMap<>();
   private long sampleNanos;
   private long sampleProcessorNanos;
 
@@ -43,7 +53,44 @@ final class Prober {
   }
 
   void probeServers(Command.Probe probe) {
-    runProbe(probe, () -> ServerProbe.probeServers(context.platform(), context.catalog(), probe));
+    for (ServerId server : probe.servers())
+      probeServer(
+          probe,
+          server,
+          hasPassed ->
+              context
+                  .reporter()
+                  .accept(
+                      new Report.ServerProbed(
+                          probe.jobName(), server, probe.roundNumber(), hasPassed)));
+  }
+
+  /** Tells {@code resultHandler} whether {@code server} has passed. */
+  void probeServer(Command.Probe probe, ServerId server, Consumer<Boolean> resultHandler) {
+    ProbeKey key = new ProbeKey(probe.jobId(), server);
+    if (activeProbeCounts.getOrDefault(key, 0) >= MAX_ACTIVE_PROBE_COUNT) {
+      context.loop().scheduleEvent(CallMonitor.TIMEOUT, () -> resultHandler.accept(false));
+      return;
+    }
+    activeProbeCounts.merge(key, 1, Integer::sum);
+    Consumer<Boolean> endHandler =
+        hasPassed -> {
+          activeProbeCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+          resultHandler.accept(hasPassed);
+        };
+    context
+        .loop()
+        .runBlocking(
+            () -> {
+              if (server.equals(ServerId.DISK)) machine.probeDirectory();
+              else ServerProbe.probeServer(context.platform(), context.catalog(), probe, server);
+              return true;
+            },
+            endHandler,
+            thrown -> {
+              LOG.debug("Job {} cannot reach {}", probe.jobName(), server.describeServer(), thrown);
+              endHandler.accept(false);
+            });
   }
 
   void probeStore(Command.ProbeStore probe) {
@@ -64,7 +111,6 @@ final class Prober {
             case PROCESSOR, PROCESSOR_SHARE -> machine.probeProcessor();
             case DISK -> probeDisk();
             case LINK -> padding = "0".repeat(machine.getLinkProbeByteCount());
-            case SERVERS -> throw new IllegalArgumentException("The servers are not a machine");
           }
           return new Report.ProbePassed(
               probe.jobName(), probe.resource(), probe.roundNumber(), padding);

@@ -6,6 +6,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ServerId;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.publish.SessionSlot;
 import dev.weir.state.KeyGroupRange;
@@ -123,7 +124,8 @@ final class WarmStores {
   /** Loads the connectors' classes and the servers' metadata. */
   private void probeServers(Command.Probe probe) {
     try {
-      var _ = ServerProbe.probeServers(context.platform(), context.catalog(), probe);
+      for (ServerId server : probe.servers())
+        ServerProbe.probeServer(context.platform(), context.catalog(), probe, server);
     } catch (Throwable failure) { // The job's own code may throw anything.
       LOG.debug("Cannot reach the servers of job {} in a warm-up", probe.jobName(), failure);
     }

@@ -9,6 +9,7 @@ import dev.weir.runtime.exchange.PeerLinks;
 import dev.weir.runtime.platform.MachineProbe;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.AttemptId;
+import dev.weir.runtime.protocol.AttemptMetrics;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.LeaderConnection;
@@ -61,6 +62,7 @@ public final class Worker implements AutoCloseable {
   /** The attempts that only publish their last checkpoint, beside their successors. */
   private final Map<String, WorkerAttempt> retiredByJobId = new ConcurrentHashMap<>();
 
+  private final Map<String, CallMonitor> monitorsByJobId = new ConcurrentHashMap<>();
   private final Map<String, WarmStores> warmStoresByJobId = new TreeMap<>();
   private final CacheIndex cacheIndex;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -114,6 +116,8 @@ public final class Worker implements AutoCloseable {
   }
 
   private void sendReport(Report report) {
+    if (report instanceof Report.AttemptReport step)
+      findMonitor(step.attempt()).ifPresent(monitor -> monitor.recordReport(step));
     if (report instanceof Report.Failed failed && failed.failure().isClassUnusable())
       context.catalog().forgetClasses(failed.attempt().jobId());
     // The first publication may precede the next ping, and its lag depends on the end offsets.
@@ -190,15 +194,29 @@ public final class Worker implements AutoCloseable {
 
   private void sendHeartbeat() {
     reportedStaleWriteCounts = context.staleWrites().getCounts();
+    List<AttemptMetrics> attempts =
+        attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList();
+    monitorsByJobId.keySet().retainAll(attemptsByJobId.keySet());
     leader.sendReport(
         new Report.Heartbeat(
-            attemptsByJobId.values().stream().map(WorkerAttempt::measureTasks).toList(),
+            attempts,
             reportedStaleWriteCounts,
             isDraining,
             preloader.checkReadiness(),
             prober.measureProcessorShare(),
             prober.measureUsage(),
-            TimeUnit.NANOSECONDS.toMillis(context.platform().scheduler().getNanos())));
+            TimeUnit.NANOSECONDS.toMillis(context.platform().scheduler().getNanos()),
+            attempts.stream()
+                .flatMap(
+                    metrics ->
+                        findMonitor(metrics.attempt()).stream()
+                            .flatMap(monitor -> monitor.listStalls(metrics).stream()))
+                .toList()));
+  }
+
+  private Optional<CallMonitor> findMonitor(AttemptId id) {
+    return Optional.ofNullable(monitorsByJobId.get(id.jobId()))
+        .filter(monitor -> monitor.getAttempt().equals(id));
   }
 
   private Optional<WorkerAttempt> findAttempt(AttemptId id) {
@@ -289,6 +307,9 @@ public final class Worker implements AutoCloseable {
     WorkerAttempt attempt =
         new WorkerAttempt(context, command, warmStoresByJobId.remove(command.attempt().jobId()));
     attemptsByJobId.put(command.attempt().jobId(), attempt);
+    monitorsByJobId.put(
+        command.attempt().jobId(),
+        new CallMonitor(context, prober, command, attempt::getReadChunkCount));
     divideStagedOutputLimit();
     cacheIndex.recordDeployment(command);
     context
@@ -399,11 +420,14 @@ public final class Worker implements AutoCloseable {
         case Command.Retire retire -> retireAttempt(retire);
         case Command.Deploy deploy -> deployAttempt(deploy);
         case Command.Cancel cancel -> cancelAttempt(cancel);
-        case Command.AttemptCommand attemptCommand ->
-            findAttempt(attemptCommand.attempt())
-                .ifPresentOrElse(
-                    attempt -> attempt.handleCommand(attemptCommand),
-                    () -> context.staleWrites().countRefusal(StaleWriteCounter.Boundary.COMMAND));
+        case Command.AttemptCommand attemptCommand -> {
+          findMonitor(attemptCommand.attempt())
+              .ifPresent(monitor -> monitor.recordCommand(attemptCommand));
+          findAttempt(attemptCommand.attempt())
+              .ifPresentOrElse(
+                  attempt -> attempt.handleCommand(attemptCommand),
+                  () -> context.staleWrites().countRefusal(StaleWriteCounter.Boundary.COMMAND));
+        }
       }
     }
 

@@ -460,6 +460,11 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
         .anyMatch(task -> !task.listEndOffsets().isEmpty());
   }
 
+  long getReadChunkCount(String sink) {
+    Parts current = parts;
+    return current == null ? 0 : current.publisher().getReadChunkCount(sink);
+  }
+
   AttemptMetrics measureTasks() {
     Parts current = parts;
     Optional<String> outage =

@@ -223,6 +223,13 @@ public final class SimulatedCluster implements AutoCloseable {
     }
   }
 
+  /** Makes the probes of the node's disk hang, until it restarts. */
+  public void hangDisk(String nodeName) {
+    for (SimulatedNode node : nodes) {
+      if (node.name.equals(nodeName) && node.process != null) node.process.hangDisk();
+    }
+  }
+
   /** Kills every process for good. */
   public void stopNodes() {
     nodes.forEach(node -> crashNode(node, 0, Long.MAX_VALUE / 2, LocalDisk.Condition.EMPTY));

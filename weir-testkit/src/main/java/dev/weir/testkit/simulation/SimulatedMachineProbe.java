@@ -22,6 +22,11 @@ record SimulatedMachineProbe(SimulatedProcess process) implements MachineProbe {
   }
 
   @Override
+  public void probeDirectory() {
+    process.accessDisk();
+  }
+
+  @Override
   public int getLinkProbeByteCount() {
     return LINK_BYTES;
   }

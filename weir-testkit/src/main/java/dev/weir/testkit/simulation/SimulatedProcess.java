@@ -27,6 +27,7 @@ public final class SimulatedProcess implements Scheduler {
   private final int pid;
   private final long nanosOrigin;
   private final long clockSkewMillis;
+  private boolean isDiskHung;
   private boolean isAlive = true;
   private long pauseEndNanos;
   private long maxTaskDelayNanos = MAX_DISPATCH_NANOS;
@@ -89,6 +90,15 @@ public final class SimulatedProcess implements Scheduler {
 
   int getDiskSlowdown() {
     return isSlow(Slowness.DISK) ? Slowness.FACTOR : 1;
+  }
+
+  void hangDisk() {
+    isDiskHung = true;
+  }
+
+  /** Blocks the running action for good if the disk hangs. */
+  void accessDisk() {
+    while (isDiskHung) sleepFor(Duration.ofHours(1));
   }
 
   /** Queues a frame on the machine's link, and returns the time until it has left. */

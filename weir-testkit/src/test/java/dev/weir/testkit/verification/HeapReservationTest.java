@@ -223,13 +223,18 @@ final class HeapReservationTest {
   }
 
   @Test
-  void acceptsUpgradeThatLacksWorkersButNoHeap() {
+  void blamesWorkersAndNotHeapForUpgradeThatLacksWorkers() {
     runWithCapacities(
         List.of(32, 32),
         () -> {
           submitJob(JOB_NAME, 8, 1);
-          run.sendRequest(control -> control.upgradeJob(createSubmission(JOB_NAME, 2, 8, 3)));
-          run.waitForStatus(status -> status.message().contains("waits for workers"));
+          assertThatThrownBy(
+                  () ->
+                      run.sendRequest(
+                          control -> control.upgradeJob(createSubmission(JOB_NAME, 2, 8, 3))))
+              .hasMessageContaining("2 workers are available")
+              .hasMessageNotContaining("heap");
+          assertPublishes(JOB_NAME);
         });
   }
 

@@ -389,6 +389,59 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void refusesRemovalOfSilentSinkWithoutPausingOthers() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          lake.getService().freezeServer(Duration.ofDays(1).toNanos());
+          run.sinksByWorkingDirectory.put("/without", new Sinks(run.job.getSink()));
+          CompletableFuture<Void> upgrade =
+              sendRequest(run, CompletableFuture::completedFuture)
+                  .upgradeJob(run.operator.createSubmission(3, "/without", null));
+
+          assertThat(run.measureWorstLag(Duration.ofSeconds(45))).isLessThan(Duration.ofSeconds(2));
+          assertThat(upgrade).isCompletedExceptionally();
+          assertThat(upgrade.exceptionNow())
+              .hasMessageContaining("no response from the sink accounts");
+        });
+  }
+
+  @Test
+  void movesTaskOffWorkerThatIsCutOffFromInputWhileOneSinkIsDown() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          rescaleJob(run, 1);
+          startOutage(run, lake);
+          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          String worker = run.listTaskOwners().getFirst();
+          long epoch = run.getJobStatus().epoch();
+          run.cluster.getService("source").startOutage(worker, Duration.ofDays(1).toNanos());
+
+          run.waitForOutputAfterEpoch(epoch);
+          run.assertExcluded(worker);
+          run.waitForOutputOfReadableInput();
+        });
+  }
+
+  @Test
+  void movesTasksToIdleWorkerThatAloneReachesOneSink() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          rescaleJob(run, 2);
+          run.listTaskOwners()
+              .forEach(
+                  worker -> lake.getService().startOutage(worker, Duration.ofDays(1).toNanos()));
+          long checkpoint = run.getJobStatus().latestCheckpoint() + 2;
+          run.loop.sleepFor(Duration.ofSeconds(30).toNanos());
+
+          run.waitUntil(
+              "output in the lake", () -> getLakeStatus(run).publishedCheckpoint() > checkpoint);
+        });
+  }
+
+  @Test
   void abandonsUnpublishedRowsOnlyByName() {
     runWithLake(
         _ -> {},

@@ -50,6 +50,28 @@ final class WaitingJobUpgradeTest {
   }
 
   @Test
+  void refusesUpgradeThatNeedsMoreWorkersThanTheClusterHas() {
+    run.runScript(
+        () -> {
+          run.addNumbers(1000, Duration.ofMinutes(1));
+          run.sendRequest(control -> control.submitJob(createSubmission(1)));
+          long epoch = run.waitForStatus(status -> status.publishedCheckpoint() > 1).epoch();
+          JobSubmission upgrade =
+              new JobSubmission(
+                  CopyingCluster.JOB_NAME,
+                  createSubmission(1).definition(),
+                  new JobSettings(3, 1000, 3, Map.of()),
+                  false,
+                  null);
+
+          assertThatThrownBy(() -> run.sendRequest(control -> control.upgradeJob(upgrade)))
+              .hasMessageContaining("--min-workers=3, and 2 workers are available");
+          run.waitForRows(1000);
+          assertThat(run.getStatus().epoch()).isEqualTo(epoch);
+        });
+  }
+
+  @Test
   void refusesUpgradeWithoutWorkersInLastStep() {
     run.runScript(
         () -> {

@@ -8,6 +8,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.HeldRecords;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.collection.SavedChanges;
@@ -25,6 +26,8 @@ import dev.weir.runtime.protocol.ErasureStep;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ServerId;
+import dev.weir.runtime.protocol.ServerStall;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.BitSet;
@@ -36,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -243,7 +247,6 @@ public final class AttemptController {
           when !isRunning() && ParameterLimit.isExcessMessage(failed.failure().message()) ->
           listener.handleHeapExcess(worker, failed.failure().message());
       case Report.Failed failed -> {
-        listener.recordFailedWorker(worker);
         String damagedObject = failed.failure().damagedObject();
         // If the saved checkpoint needs it, the next snapshot repairs it or halts the job.
         if (damagedObject != null) job.reportSuspects(List.of(damagedObject));
@@ -591,9 +594,27 @@ public final class AttemptController {
     return savedManifest == null ? List.of() : savedManifest.sources();
   }
 
-  /** Returns the workers whose write takes more than {@code threshold} for 256 KiB. */
-  public List<WorkerSession> listSlowWriters(Duration threshold) {
-    return workers.stream().filter(worker -> worker.hasSlowWrite(id, threshold)).toList();
+  /** Returns the sinks of a deployed attempt. */
+  public OutputShape getOutput() {
+    return Objects.requireNonNull(savedManifest, "The tasks are not deployed").shape().getOutput();
+  }
+
+  /** Returns why {@code sink} publishes nothing: it fails, or does not respond. */
+  public Optional<String> findSinkOutage(String sink) {
+    return findPublications()
+        .flatMap(current -> current.findOutage(sink))
+        .or(() -> findStall(ServerId.ofSink(sink)::equals));
+  }
+
+  /**
+   * Returns the message of a worker that gets no response from a server that passes {@code filter}.
+   */
+  public Optional<String> findStall(Predicate<ServerId> filter) {
+    return workers.stream()
+        .flatMap(worker -> worker.streamStalls(id))
+        .filter(stall -> filter.test(stall.server()))
+        .map(ServerStall::message)
+        .findFirst();
   }
 
   /** Returns which store, input or sink the attempt waits for. */
@@ -605,7 +626,8 @@ public final class AttemptController {
             () ->
                 listMetrics().stream()
                     .flatMap(metrics -> Stream.ofNullable(metrics.outage()))
-                    .findFirst());
+                    .findFirst())
+        .or(() -> findStall(_ -> true));
   }
 
   /**

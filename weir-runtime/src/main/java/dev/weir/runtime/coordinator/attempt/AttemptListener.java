@@ -53,9 +53,6 @@ public interface AttemptListener {
   /** Returns whether a savepoint, backup or fork waits for rows that {@code sink} lacks. */
   boolean awaitsPublication(String sink);
 
-  /** A task or a publication has failed on {@code worker}, which may be cut off from a server. */
-  void recordFailedWorker(WorkerSession worker);
-
   void handleFailure(Failure failure);
 
   /** The heap of {@code worker} is too small for the job's parameters. */

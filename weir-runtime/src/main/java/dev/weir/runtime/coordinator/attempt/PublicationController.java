@@ -79,9 +79,6 @@ final class PublicationController {
   private Phase phase = Phase.IDLE;
   private int primaryIndex;
 
-  /** The consecutive tries that have failed to begin, each on the next worker. */
-  private int failedBeginCount;
-
   /** No commit of a range that starts after this checkpoint has been tried, in any attempt. */
   private long lastUncertainCheckpoint;
 
@@ -141,13 +138,6 @@ final class PublicationController {
 
   OutputShape.SinkShape getSink() {
     return sink;
-  }
-
-  /**
-   * Returns whether two workers in turn have failed to reach the sink. A single one may be cut off.
-   */
-  boolean isDown() {
-    return output.combinesCheckpoints() && workers.size() > 1 && failedBeginCount > 1;
   }
 
   Optional<String> findOutage() {
@@ -329,7 +319,6 @@ final class PublicationController {
         beginTransaction();
       }
       case Report.PublicationBegun begun -> {
-        failedBeginCount = 0;
         sharedHandle = begun.sharedHandle();
         sinkTimeout = Duration.ofMillis(begun.timeoutMillis());
         trace.recordTransactionBegun(getBatch().getCheckpoint());
@@ -345,11 +334,8 @@ final class PublicationController {
       case Report.Published _ -> recordPublished();
       case Report.PublicationFailed failed -> {
         // Another worker shows whether the sink is down, or the primary is cut off from it.
-        if (phase == Phase.BEGINNING && output.combinesCheckpoints()) {
-          failedBeginCount++;
+        if (phase == Phase.BEGINNING && output.combinesCheckpoints())
           primaryIndex = (primaryIndex + 1) % workers.size();
-        }
-        if (!isDown()) listener.recordFailedWorker(workers.get(workerIndex));
         if (phase == Phase.WRITING) recordFailedWrite();
         refusalCount = failed.isEpochRefused() ? refusalCount + 1 : 0;
         if (refusalCount == MAX_REFUSAL_COUNT) listener.handleRefusedEpoch(failed.failure());
@@ -425,7 +411,6 @@ final class PublicationController {
     failureCount = 0;
     refusalCount = 0;
     outage = null;
-    failedBeginCount = 0;
     lastUncertainCheckpoint = 0; // No attempt begins a range before its predecessor is recorded.
     long checkpoint = getBatch().getCheckpoint();
     batch = null;

@@ -237,20 +237,6 @@ public final class Publications {
             && job.leader().getMillisSince(saveNanos) < MAX_PLANNED_WAIT.toMillis());
   }
 
-  /** Returns whether a sink's latest failure may be that of a worker which is cut off from it. */
-  public boolean suspectsWorker() {
-    return streamControllers()
-        .anyMatch(controller -> controller.findOutage().isPresent() && !controller.isDown());
-  }
-
-  /** Returns the streams of the sinks that no worker reaches. */
-  public List<String> listUnreachableStreams() {
-    return streamControllers()
-        .filter(PublicationController::isDown)
-        .flatMap(controller -> controller.getSink().streams().stream())
-        .toList();
-  }
-
   /** Returns why the latest try of {@code sink} has failed, unless it has published since. */
   public Optional<String> findOutage(String sink) {
     return Optional.ofNullable(controllersBySink.get(sink))

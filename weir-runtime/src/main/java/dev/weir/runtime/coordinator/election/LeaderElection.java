@@ -42,6 +42,8 @@ public final class LeaderElection {
     SUFFICIENT,
     /** The workers may be down, in which case no other coordinator would do better. */
     LACKS_WORKERS,
+    /** Every job waits for a worker that is cut off from the snapshot store. */
+    LACKS_USABLE_WORKERS,
     LACKS_SNAPSHOT_STORE,
     /** The event loop of the coordinator has not run for a long time. */
     BLOCKED
@@ -71,6 +73,9 @@ public final class LeaderElection {
 
   /** The version that the previous poll has written, if it wrote one. */
   private long writtenVersion = MetadataStore.ABSENT;
+
+  /** The {@link UnreachableLeader} entry when the leader began to lack usable workers, or null. */
+  private @Nullable Long initialReportVersion;
 
   private int unchangedReadCount;
   private boolean hasLed;
@@ -162,6 +167,7 @@ public final class LeaderElection {
   /** Returns the leader, or nothing if another coordinator has just won a race. */
   private Optional<LeaderRecord> readOrClaim(Connectivity current) throws IOException {
     deferralPollCount = Math.max(0, deferralPollCount - 1);
+    if (current != Connectivity.LACKS_USABLE_WORKERS) initialReportVersion = null;
     int previousUnchangedCount = unchangedReadCount;
     unchangedReadCount = 0;
     long ownVersion = writtenVersion;
@@ -217,8 +223,16 @@ public final class LeaderElection {
     return switch (current) {
       case SUFFICIENT -> false;
       case LACKS_WORKERS -> UnreachableLeader.isReported(platform.metadata(), term);
+      case LACKS_USABLE_WORKERS -> hasNewReport();
       case LACKS_SNAPSHOT_STORE, BLOCKED -> true;
     };
+  }
+
+  /** An earlier report may be that of a cut which has long ended. */
+  private boolean hasNewReport() throws IOException {
+    long version = UnreachableLeader.readVersion(platform.metadata());
+    if (initialReportVersion == null) initialReportVersion = version;
+    return version != initialReportVersion;
   }
 
   private Optional<LeaderRecord> writeRecord(long term, long expectedVersion) throws IOException {

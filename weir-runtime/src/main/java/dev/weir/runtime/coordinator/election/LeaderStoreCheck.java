@@ -33,6 +33,7 @@ public final class LeaderStoreCheck {
   private final Set<WorkerSession> passedWorkers = new HashSet<>();
   private final ProbeTimeout probeTimeout = new ProbeTimeout();
   private boolean hasPassed = true;
+  private boolean isReachable = true;
   private long roundNumber;
   private int failedRoundCount;
   private int activeProbeCount;
@@ -44,6 +45,11 @@ public final class LeaderStoreCheck {
 
   public boolean isCutOff() {
     return failedRoundCount >= PeerComparison.ROUND_COUNT;
+  }
+
+  /** Returns whether the leader has passed the latest complete round. */
+  public boolean isReachable() {
+    return isReachable;
   }
 
   public void recordPass(WorkerSession worker, long passedRoundNumber) {
@@ -59,6 +65,7 @@ public final class LeaderStoreCheck {
     if (++tickCount < Timeouts.countTicks(probeTimeout.getTimeout())) return;
     tickCount = 0;
     probeTimeout.completeRound();
+    isReachable = hasPassed;
     if (hasPassed) {
       passedWorkers.clear();
       probeTimeout.resetTimeout();

@@ -55,6 +55,10 @@ final class CheckpointRequests {
   CompletableFuture<Long> addRequest(Kind kind, String reason, long minCheckpoint) {
     Request request = new Request(kind, reason, minCheckpoint);
     requests.add(request);
+    // Its caller may give up. Any other request must end the attempt whose barrier it has marked.
+    if (kind == Kind.SAVEPOINT) {
+      var _ = request.result.whenComplete((_, _) -> requests.remove(request));
+    }
     return request.result;
   }
 

@@ -100,6 +100,7 @@ public final class JobController implements AttemptListener {
   private final SavepointScheduler savepointScheduler;
   private final DefinitionCollector definitions;
   private final WorkerSupervisor supervisor;
+  private final ServerSupervisor servers;
   private final JobMonitor monitor;
   private final SwitchPlanner switchPlanner;
   private final RetiredAttempt retired = new RetiredAttempt();
@@ -152,6 +153,7 @@ public final class JobController implements AttemptListener {
     definitions = new DefinitionCollector(job);
     monitor = new JobMonitor(job);
     supervisor = new WorkerSupervisor(job, monitor, placements);
+    servers = new ServerSupervisor(job, placements);
     reconciler = new SpecReconciler(this);
     switchPlanner = new SwitchPlanner(this);
     halter = new JobHalter(this);
@@ -248,6 +250,10 @@ public final class JobController implements AttemptListener {
     return supervisor;
   }
 
+  public ServerSupervisor getServerSupervisor() {
+    return servers;
+  }
+
   /** Returns whether the job would run if more workers were connected. */
   public boolean needsWorkers() {
     return getAttempt().isEmpty() && isActive() && placements.findShortage().isPresent();
@@ -333,14 +339,15 @@ public final class JobController implements AttemptListener {
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART))
       switchPlanner.handleTick(attempt, monitor.computeLagMillis());
     reconciler.getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
-    attempt.handleTick(supervisor.areServersReachable());
+    attempt.handleTick(servers.areServersReachable());
     getAttempt()
         .flatMap(supervisor::findCutLink)
         .ifPresent(
             link ->
                 handleBrokenLink(link.reporter(), link.peer(), "its frames are not acknowledged"));
     getAttempt()
-        .flatMap(supervisor::handleTick)
+        .flatMap(servers::handleTick)
+        .or(() -> getAttempt().flatMap(supervisor::handleTick))
         .ifPresent(cause -> restartJob(cause, false, Duration.ZERO));
   }
 
@@ -361,7 +368,7 @@ public final class JobController implements AttemptListener {
     supervisor.recordReport(worker, report);
     if (report instanceof Report.Failed failed && failed.failure().damagedObject() != null)
       verifier.recordDamage(List.of(failed.failure().damagedObject()));
-    getAttempt().orElseThrow().handleReport(worker, report);
+    servers.handleReport(getAttempt().orElseThrow(), worker, report);
   }
 
   private void collectGarbage() {
@@ -391,6 +398,7 @@ public final class JobController implements AttemptListener {
     phase = new Attempting(attempt);
     restarts.recordAttempt(assignment.workers());
     supervisor.recordAttempt(assignment.workers());
+    servers.recordAttempt();
     if (!retired.isPublishing()) attempt.allowPublication();
     attempt.deployTasks();
     if (requests.awaitsCheckpoint()) attempt.requestCheckpoint();
@@ -499,11 +507,6 @@ public final class JobController implements AttemptListener {
             .formatted(reporter.getName(), peer.getName(), cause),
         false,
         restarts.recordBrokenLink(reporter, peer));
-  }
-
-  @Override
-  public void recordFailedWorker(WorkerSession worker) {
-    supervisor.recordFailure(worker);
   }
 
   @Override
@@ -681,10 +684,7 @@ public final class JobController implements AttemptListener {
 
   @Override
   public void handlePublished() {
-    if (getAttempt()
-        .flatMap(AttemptController::findPublications)
-        .filter(Publications::suspectsWorker)
-        .isEmpty()) supervisor.recordPublication();
+    servers.recordPublication(supervisor::isLagHigh);
     retired.handlePublished(job.getRecord().checkpoints().getCompletedNumber());
     epochStep = 1;
     job.manifests().evictUnneeded(job.getRecord().checkpoints());
@@ -730,7 +730,6 @@ public final class JobController implements AttemptListener {
   public List<String> listAwaitedSinks() {
     return reconciler
         .getUpgrade()
-        .filter(_ -> requests.hasLastCheckpoint())
         .map(upgrade -> upgrade.getTrial().listChangedSinks())
         .orElse(List.of());
   }

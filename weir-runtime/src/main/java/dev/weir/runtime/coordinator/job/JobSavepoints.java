@@ -50,7 +50,8 @@ public final class JobSavepoints {
   /** Keeps a new checkpoint once it is verified. After a loss, the next one has the repairs. */
   private CompletableFuture<Long> takeSavepoint(int attemptCount) {
     return controller
-        .requestCheckpoint(CheckpointRequests.Kind.SAVEPOINT, "")
+        .getPublicationWaits()
+        .awaitNewCheckpoint()
         .thenCompose(
             _ -> {
               CheckpointRef savepoint = job.getRecord().checkpoints().getSavepointCandidate();

@@ -135,7 +135,7 @@ final class PlacementPolicy {
     }
     if (count >= neededCount) return Optional.empty();
     Optional<String> heapShortage =
-        workers.listUsable(getMinWorkerCount(), _ -> true).size() > usable.size()
+        listUsable(getSettings(), _ -> true).size() > usable.size()
                 && usable.size() < getMinWorkerCount()
             ? reservations
                 .findRefusal(controller, getSettings())
@@ -153,11 +153,26 @@ final class PlacementPolicy {
     Predicate<WorkerSession> filter = reservations.createWorkerFilter(controller, settings);
     return settings.parallelism() <= current.size() && current.stream().allMatch(filter)
         ? current
-        : workers.listUsable(settings.minWorkerCount(), filter);
+        : listUsable(settings, filter);
+  }
+
+  /** Returns why the job could not run after an upgrade to {@code settings}. */
+  Optional<String> findUpgradeShortage(JobSettings settings) {
+    int count = listUsable(settings, reservations.createWorkerFilter(controller, settings)).size();
+    return count >= settings.minWorkerCount()
+        ? Optional.empty()
+        : Optional.of(
+            "The new version has --min-workers=%d, and %d workers are available. Add workers, or lower --min-workers."
+                .formatted(settings.minWorkerCount(), count));
   }
 
   private List<WorkerSession> listUsable() {
-    return workers.listUsable(getMinWorkerCount(), createHeapFilter());
+    return listUsable(getSettings(), createHeapFilter());
+  }
+
+  private List<WorkerSession> listUsable(JobSettings settings, Predicate<WorkerSession> filter) {
+    return workers.listUsable(
+        settings.minWorkerCount(), filter, controller.getServerSupervisor()::isExcluded);
   }
 
   /** Returns whether at least {@code --min-workers} of {@code candidates} have the job's heap. */

@@ -3,7 +3,6 @@ package dev.weir.runtime.coordinator.job;
 import static dev.weir.runtime.control.RequestException.createRefusal;
 
 import dev.weir.api.Durations;
-import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,9 +23,16 @@ public final class PublicationWaits {
 
   private record Wait(long checkpoint, long startNanos, CompletableFuture<Void> result) {}
 
+  /** A request for a checkpoint that is not saved yet. */
+  private record SaveWait(long startNanos, CompletableFuture<Long> result) {}
+
   private final JobController controller;
   private final JobContext job;
   private final List<Wait> waits = new ArrayList<>();
+  private final List<SaveWait> saveWaits = new ArrayList<>();
+
+  /** When the job last had no obstacle, while a request waits for a save. */
+  private long unblockedNanos;
 
   PublicationWaits(JobController controller) {
     this.controller = controller;
@@ -41,12 +47,23 @@ public final class PublicationWaits {
     return wait.result();
   }
 
+  /** Gives the number of a new saved checkpoint, or a refusal if an outage lasts. */
+  CompletableFuture<Long> awaitNewCheckpoint() {
+    SaveWait wait =
+        new SaveWait(
+            job.leader().getNanos(),
+            controller.requestCheckpoint(CheckpointRequests.Kind.SAVEPOINT, ""));
+    saveWaits.add(wait);
+    return wait.result();
+  }
+
   boolean awaitsSink(String sink) {
     return waits.stream().anyMatch(wait -> listLaggingSinks(wait).contains(sink));
   }
 
   /** Must be called after each publication, and at each tick. */
   void completeWaits() {
+    refuseBlockedSaves();
     for (Wait wait : List.copyOf(waits)) {
       List<String> sinks = listLaggingSinks(wait);
       Optional<String> refusal =
@@ -57,6 +74,40 @@ public final class PublicationWaits {
           message -> wait.result().completeExceptionally(createRefusal(message)),
           () -> wait.result().complete(null));
     }
+  }
+
+  private void refuseBlockedSaves() {
+    saveWaits.removeIf(wait -> wait.result().isDone());
+    Optional<String> obstacle = saveWaits.isEmpty() ? Optional.empty() : findObstacle();
+    if (obstacle.isEmpty()) {
+      unblockedNanos = job.leader().getNanos();
+      return;
+    }
+    for (SaveWait wait : List.copyOf(saveWaits)) {
+      if (hasTimedOut(unblockedNanos) && hasTimedOut(wait.startNanos()))
+        wait.result()
+            .completeExceptionally(
+                createRefusal(
+                    "The job has saved no checkpoint for %s. Repeat the command when this has ended: %s"
+                        .formatted(Durations.formatDuration(OUTAGE_TIMEOUT), obstacle.get())));
+    }
+  }
+
+  /** Returns why the job can either not save or not publish a checkpoint. */
+  private Optional<String> findObstacle() {
+    if (controller.needsWorkers()) return controller.getPlacements().findShortage();
+    return controller
+        .getAttempt()
+        .flatMap(
+            attempt ->
+                job.getRecord().checkpoints().sinks().keySet().stream()
+                    .flatMap(sink -> attempt.findSinkOutage(sink).stream())
+                    .findFirst()
+                    .or(() -> attempt.findStall(_ -> true)));
+  }
+
+  private boolean hasTimedOut(long startNanos) {
+    return job.leader().getMillisSince(startNanos) >= OUTAGE_TIMEOUT.toMillis();
   }
 
   private List<String> listLaggingSinks(Wait wait) {
@@ -71,12 +122,10 @@ public final class PublicationWaits {
       return Optional.of(
           "%s Resume the job %s first, or use an earlier savepoint."
               .formatted(cause, job.getRecord().name()));
-    if (job.leader().getMillisSince(wait.startNanos()) < OUTAGE_TIMEOUT.toMillis())
-      return Optional.empty();
+    if (!hasTimedOut(wait.startNanos())) return Optional.empty();
     return controller
         .getAttempt()
-        .flatMap(AttemptController::findPublications)
-        .flatMap(publications -> publications.findOutage(sink))
+        .flatMap(attempt -> attempt.findSinkOutage(sink))
         .map(
             outage ->
                 "%s Repeat the command when the sink is available. After %s, it still fails: %s"

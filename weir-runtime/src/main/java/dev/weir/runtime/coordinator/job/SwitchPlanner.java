@@ -205,7 +205,7 @@ final class SwitchPlanner {
                         manifest.shape().operators(),
                         current.coldWorkers().contains(worker)
                                 && !attempt.getWorkers().contains(worker)
-                            ? controller.getSupervisor().createServerProbe(attempt, 0)
+                            ? controller.getServerSupervisor().createWarmUpProbe(attempt)
                             : null)));
   }
 

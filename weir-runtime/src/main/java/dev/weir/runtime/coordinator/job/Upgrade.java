@@ -1,16 +1,18 @@
 package dev.weir.runtime.coordinator.job;
 
+import dev.weir.api.Durations;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
+import dev.weir.runtime.checkpoint.OutputShape;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
-import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.job.CheckpointRequests.Kind;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,8 @@ final class Upgrade {
     CHECKING,
     /** The workers load the new code and warm up. One that cannot load it refuses the upgrade. */
     LOADING,
+    /** The changed sinks publish a new checkpoint, while the others continue. */
+    FLUSHING,
     /** The job takes and publishes a savepoint, and no later checkpoint. */
     SAVING
   }
@@ -46,6 +50,9 @@ final class Upgrade {
   private Step step = Step.CHECKING;
   private int shortageTickCount;
   private int outageTickCount;
+  private int flushTickCount;
+  private int pauseTickCount;
+  private long flushedCheckpoint = Long.MAX_VALUE;
   private List<String> savedParameterNames = List.of();
 
   Upgrade(JobController controller, JobSpec.Target target) {
@@ -86,10 +93,15 @@ final class Upgrade {
     return findLoad().map(_ -> configuration.settings().parallelism());
   }
 
-  /** An upgrade needs an attempt of the previous configuration for its savepoint. */
+  /** An upgrade needs workers for its savepoint, and for the new configuration. */
   void checkShortage() {
-    shortageTickCount = controller.needsWorkers() ? shortageTickCount + 1 : 0;
+    shortageTickCount =
+        controller.needsWorkers() || findShortage().isPresent() ? shortageTickCount + 1 : 0;
     if (shortageTickCount < MAX_SHORTAGE_TICKS) return;
+    if (!controller.needsWorkers()) {
+      refuseUpgrade(findShortage().orElseThrow());
+      return;
+    }
     String message =
         controller.getPlacements().findShortage().orElseThrow()
             + " An upgrade needs a running job. Add workers and repeat it"
@@ -101,8 +113,16 @@ final class Upgrade {
       controller.getReconciler().abortRun(RequestException.createRefusal(message));
   }
 
+  private Optional<String> findShortage() {
+    return controller.getPlacements().findUpgradeShortage(configuration.settings());
+  }
+
+  private void refuseUpgrade(String message) {
+    result.completeExceptionally(RequestException.createRefusal(message));
+  }
+
   void advanceStep(AttemptController attempt) {
-    if (result.isDone() || !checkChangedSinks(attempt)) return;
+    if (result.isDone() || !checkSinks(attempt)) return;
     if (step == Step.CHECKING) {
       job.manifests()
           .findManifest(job.getRecord().checkpoints().saved())
@@ -112,37 +132,85 @@ final class Upgrade {
                     manifest.shape().parameters().keySet().stream().sorted().toList();
                 trial.ensureSent(manifest);
               });
-    } else if (step == Step.LOADING
-        && checkLoads(attempt)
-        && controller.getSwitchPlanner().isWarm(configuration.settings().parallelism())) {
-      step = Step.SAVING;
-      var _ =
-          controller
-              .getVerifier()
-              .preverifyTables()
-              .thenCompose(_ -> result.isDone() ? result : takeSavepoint())
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure != null) result.completeExceptionally(failure);
-                  });
+    } else if (step == Step.SAVING) {
+      checkPause();
+    } else if (findShortage().isEmpty() && checkLoads(attempt)) {
+      if (step == Step.LOADING) flushChangedSinks();
+      if (isFlushed()
+          && controller.getSwitchPlanner().isWarm(configuration.settings().parallelism()))
+        startSavepoint();
+      else flushTickCount++;
     }
+  }
+
+  /** Returns the changed sinks for which other sinks would stand still after the savepoint. */
+  private List<String> listBlockingSinks() {
+    return job.getRecord().checkpoints().sinks().size() > 1 ? trial.listChangedSinks() : List.of();
+  }
+
+  /** Only a publication shows that a sink responds, and its backlog would prolong the pause. */
+  private void flushChangedSinks() {
+    step = Step.FLUSHING;
+    if (listBlockingSinks().isEmpty()) return;
+    var _ =
+        controller
+            .requestCheckpoint(Kind.SAVEPOINT, "")
+            .thenAccept(checkpoint -> flushedCheckpoint = checkpoint);
+  }
+
+  private boolean isFlushed() {
+    return listBlockingSinks().isEmpty()
+        || (flushedCheckpoint != Long.MAX_VALUE
+            && Collections.disjoint(
+                listBlockingSinks(),
+                job.getRecord().checkpoints().listSinksBefore(flushedCheckpoint)));
+  }
+
+  private void startSavepoint() {
+    step = Step.SAVING;
+    var _ =
+        controller
+            .getVerifier()
+            .preverifyTables()
+            .thenCompose(_ -> result.isDone() ? result : takeSavepoint())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) result.completeExceptionally(failure);
+                });
+  }
+
+  /** A sink that is always slow has shown that in its flush, and gets more time. */
+  private void checkPause() {
+    if (listBlockingSinks().isEmpty() || !controller.isLastCheckpointSaved()) return;
+    if (++pauseTickCount < MAX_SHORTAGE_TICKS + 2 * flushTickCount) return;
+    refuseUpgrade(
+        "The changed sinks %s have not published the upgrade's savepoint within %s, and the other sinks wait for it. Repeat the command when they keep up."
+            .formatted(
+                listBlockingSinks(),
+                Durations.formatDuration(Timeouts.TICK.multipliedBy(pauseTickCount))));
   }
 
   /**
    * Returns whether the sinks that must publish the savepoint are available, and refuses if one
-   * stays down. The job's other sinks would otherwise stand still for as long.
+   * stays down.
    */
-  private boolean checkChangedSinks(AttemptController attempt) {
-    Optional<Publications> publications =
-        attempt.findPublications().filter(_ -> job.getRecord().checkpoints().sinks().size() > 1);
-    for (String sink : trial.listChangedSinks()) {
-      Optional<String> outage = publications.flatMap(current -> current.findOutage(sink));
+  private boolean checkSinks(AttemptController attempt) {
+    if (!attempt.isDeployed()) return true;
+    OutputShape output = attempt.getOutput();
+    for (String sink :
+        output.combinesCheckpoints() ? trial.listChangedSinks() : output.listSinkNames()) {
+      Optional<String> outage = attempt.findSinkOutage(sink);
       if (outage.isEmpty()) continue;
       if (++outageTickCount >= MAX_SHORTAGE_TICKS)
-        result.completeExceptionally(
-            RequestException.createRefusal(
-                "The sink %1$s must publish its rows before the upgrade changes it. Repeat the command when it is available, or, if the upgrade removes it, add --drop-saved sink:%1$s to discard them. It fails with: %2$s"
-                    .formatted(sink, outage.get())));
+        refuseUpgrade(
+            "The sink %s must publish its rows before the upgrade. Repeat the command when it is available%s. It fails with: %s"
+                .formatted(
+                    sink,
+                    output.sinks().size() == 1
+                        ? ""
+                        : ", or, if the upgrade removes it, add --drop-saved sink:%s to discard them"
+                            .formatted(sink),
+                    outage.get()));
       return false;
     }
     outageTickCount = 0;
@@ -162,10 +230,8 @@ final class Upgrade {
     for (WorkerSession worker : workers) {
       Optional<String> failure = worker.findLoadFailure(load);
       if (failure.isEmpty()) continue;
-      result.completeExceptionally(
-          RequestException.createRefusal(
-              "Worker %s cannot load the new version: %s"
-                  .formatted(worker.getName(), failure.get())));
+      refuseUpgrade(
+          "Worker %s cannot load the new version: %s".formatted(worker.getName(), failure.get()));
       return false;
     }
     return workers.stream().allMatch(worker -> job.leader().workers().isPreloaded(worker, load));

@@ -3,7 +3,6 @@ package dev.weir.runtime.coordinator.job;
 import dev.weir.api.Durations;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
-import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.membership.LinkCheck;
 import dev.weir.runtime.coordinator.membership.PeerComparison;
@@ -27,10 +26,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Names the workers that may be holding one job up, and has a {@link PeerComparison} of each
+ * Names the workers whose machine may be slowing one job, and has a {@link PeerComparison} of each
  * resource judge them. A job that keeps up costs no probe. Runs in the leader's event loop.
  */
 public final class WorkerSupervisor {
@@ -39,12 +37,6 @@ public final class WorkerSupervisor {
    * lag of two intervals is always normal.
    */
   private static final Duration TOLERATED_DELAY = Duration.ofSeconds(2);
-
-  /** Above the longest pause between two probes of the servers. */
-  private static final int PROBE_VALIDITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
-
-  /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
-  private static final Duration MIN_SLOW_WRITE_THRESHOLD = Duration.ofSeconds(10);
 
   private static final double BUSY_TASK_FRACTION = 0.5;
 
@@ -60,16 +52,8 @@ public final class WorkerSupervisor {
   /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
   private final Set<WorkerSession> workersByReportTime = new LinkedHashSet<>();
 
-  /**
-   * Doubles with each exclusion during a slow write, until the job keeps up. A write may saturate
-   * the link of whichever worker has it and so fail its probes, and must complete nevertheless.
-   */
-  private Duration slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
-
-  private @Nullable WorkerSession lastFailedWorker;
   private Duration restoreTimeout = RESTORE_TIMEOUT;
   private int attemptTickCount;
-  private int reachableTickCount;
 
   WorkerSupervisor(JobContext job, JobMonitor monitor, PlacementPolicy placements) {
     this.placements = placements;
@@ -97,32 +81,14 @@ public final class WorkerSupervisor {
         && workersByReportTime.remove(worker)) workersByReportTime.add(worker);
   }
 
-  /**
-   * Counts a failed task or publication as an outage of {@code worker}, until the next progress.
-   */
-  void recordFailure(WorkerSession worker) {
-    lastFailedWorker = worker;
-  }
-
-  void recordPublication() {
-    if (!slowWriteThreshold.equals(MIN_SLOW_WRITE_THRESHOLD) && !isLagHigh())
-      slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
-    lastFailedWorker = null;
-  }
-
   public void recordPass(WorkerSession worker, Report.ProbePassed report) {
     if (report.resource() == Resource.PROCESSOR_SHARE) {
       slowWorkerCheck.recordPass(worker, report.roundNumber());
       return;
     }
-    if (report.resource() == Resource.SERVERS) reachableTickCount = PROBE_VALIDITY_TICKS;
+
     Objects.requireNonNull(comparisons.get(report.resource()))
         .recordPass(worker, report.roundNumber());
-  }
-
-  /** Returns whether any worker has lately passed a probe of all of the job's servers. */
-  boolean areServersReachable() {
-    return reachableTickCount > 0;
   }
 
   /** Call it in each tick. During a restore, links may still be opening. */
@@ -149,9 +115,9 @@ public final class WorkerSupervisor {
     Optional<String> stall = checkRestoreProgress(attempt);
     if (stall.isPresent()) return stall;
     attemptTickCount++;
-    reachableTickCount = Math.max(0, reachableTickCount - 1);
+
     if (attempt.isRunning()) checkSlowWorkers(attempt);
-    List<WorkerSession> cutOffSuspects = listCutOffSuspects(attempt);
+
     // A silence may be the first sign of a slow machine, so a worker is probed before it returns.
     List<WorkerSession> slowSuspects =
         Stream.concat(
@@ -163,7 +129,6 @@ public final class WorkerSupervisor {
       Resource resource = entry.getKey();
       List<WorkerSession> suspects =
           switch (resource) {
-            case SERVERS -> cutOffSuspects;
             case PROCESSOR, PROCESSOR_SHARE -> slowSuspects;
             // A restore fills the disk and the link of just those workers that take over tasks.
             case DISK, LINK -> attempt.isRunning() ? slowSuspects : List.of();
@@ -176,19 +141,11 @@ public final class WorkerSupervisor {
                       attempt.getWorkers(),
                       suspects,
                       placements::canRunOn,
-                      roundNumber -> createProbe(attempt, resource, roundNumber)));
+                      roundNumber -> createProbe(resource, roundNumber)));
       if (cause.isPresent()) {
-        lastFailedWorker = null;
-        if (!attempt.listSlowWriters(slowWriteThreshold).isEmpty())
-          slowWriteThreshold = slowWriteThreshold.multipliedBy(2);
         // One slow resource of a machine under load can delay the probe of another.
-        if (resource != Resource.SERVERS) {
-          Set<WorkerSession> excluded = new LinkedHashSet<>(entry.getValue().getExcludedWorkers());
-          comparisons.forEach(
-              (other, comparison) -> {
-                if (other != Resource.SERVERS) comparison.addExcludedWorkers(excluded);
-              });
-        }
+        Set<WorkerSession> excluded = new LinkedHashSet<>(entry.getValue().getExcludedWorkers());
+        comparisons.values().forEach(comparison -> comparison.addExcludedWorkers(excluded));
         return cause;
       }
     }
@@ -210,31 +167,11 @@ public final class WorkerSupervisor {
                     || attempt.isLimitedByWorkers()),
             isBehind && 2 * busyCount >= workers.size(),
             placements::canRunOn,
-            roundNumber -> createProbe(attempt, Resource.PROCESSOR_SHARE, roundNumber)));
+            roundNumber -> createProbe(Resource.PROCESSOR_SHARE, roundNumber)));
   }
 
   private static boolean hasBusyTask(WorkerSession worker) {
     return computeBusyFraction(worker) >= BUSY_TASK_FRACTION;
-  }
-
-  private List<WorkerSession> listCutOffSuspects(AttemptController attempt) {
-    // A slow writer may be the only control for a worker that reports an outage.
-    List<WorkerSession> slowWriters =
-        attempt.getWorkers().stream().anyMatch(worker -> worker.hasOutage(attempt.getId()))
-            ? List.of()
-            : attempt.listSlowWriters(slowWriteThreshold);
-    List<WorkerSession> suspects =
-        attempt.getWorkers().stream()
-            .filter(
-                worker ->
-                    worker.equals(lastFailedWorker)
-                        || worker.hasOutage(attempt.getId())
-                        || slowWriters.contains(worker))
-            .toList();
-    // The failure may be long past, and its worker the only one that could be a control.
-    if (!suspects.isEmpty() && suspects.size() == job.leader().workers().listResponsive().size())
-      lastFailedWorker = null;
-    return suspects;
   }
 
   /**
@@ -272,20 +209,7 @@ public final class WorkerSupervisor {
         .orElse(0);
   }
 
-  private Command createProbe(AttemptController attempt, Resource resource, long roundNumber) {
-    return resource == Resource.SERVERS
-        ? createServerProbe(attempt, roundNumber)
-        : new Command.ProbeMachine(job.getRecord().name(), resource, roundNumber);
-  }
-
-  Command.Probe createServerProbe(AttemptController attempt, long roundNumber) {
-    return new Command.Probe(
-        job.getRecord().id(),
-        job.getRecord().name(),
-        job.getConfiguration().definitionObject(),
-        attempt.listSavedSources(),
-        attempt.getPlacement(),
-        attempt.findPublications().map(Publications::listUnreachableStreams).orElse(List.of()),
-        roundNumber);
+  private Command createProbe(Resource resource, long roundNumber) {
+    return new Command.ProbeMachine(job.getRecord().name(), resource, roundNumber);
   }
 }

@@ -21,12 +21,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a worker whose {@link Resource} is slow or unreachable from a job that is slow everywhere.
- * The suspects and a few other workers run the same probe, in rounds. Runs in the leader's event
- * loop. See journal/partial-cuts.md and journal/failure-detection.md.
+ * Tells a worker whose {@link Resource} is slow from a job that is slow everywhere. The suspects
+ * and a few other workers run the same probe, in rounds. Runs in the leader's event loop. See
+ * journal/failure-detection.md.
  *
  * <p>Invariant: a worker is excluded only if it has failed three consecutive rounds that one other
- * worker has all passed. An outage for all cannot cause that: it would cover the middle round.
+ * worker has all passed. A slowdown for all cannot cause that: it would cover the middle round.
  */
 public final class PeerComparison {
   public static final int ROUND_COUNT = 3;
@@ -38,7 +38,7 @@ public final class PeerComparison {
    * The shortest exclusion. After it, a worker returns as soon as it has passed a probe, or has got
    * none for this long.
    */
-  private static final Duration EXCLUSION = Duration.ofSeconds(30);
+  static final Duration EXCLUSION = Duration.ofSeconds(30);
 
   private static final int MAX_PAUSE_TICKS = Timeouts.countTicks(EXCLUSION.dividedBy(2));
 
@@ -63,9 +63,6 @@ public final class PeerComparison {
 
   /** The workers that owe the answer to a probe of the machine. They get no second one. */
   private final Set<WorkerSession> probingWorkers = new HashSet<>();
-
-  /** The time in which a probe of the servers must pass, and in which a control must answer. */
-  private final ProbeTimeout probeTimeout = new ProbeTimeout();
 
   private final Map<WorkerSession, Long> durationNanosByWorker = new HashMap<>();
   private @Nullable Command probe;
@@ -93,17 +90,9 @@ public final class PeerComparison {
 
   public void recordPass(WorkerSession worker, long passedRoundNumber) {
     boolean wasProbing = probingWorkers.remove(worker);
-    // The controls rotate, so a late pass may come from a worker that is no longer one.
-    boolean isServerControl = !isMachine() && !controls.isEmpty() && !suspects.contains(worker);
-    if (passedRoundNumber == roundNumber) {
-      long durationNanos = scheduler.getNanos() - roundStartNanos;
-      durationNanosByWorker.put(worker, durationNanos);
-      if (isServerControl) probeTimeout.recordTimelyPass(Duration.ofNanos(durationNanos));
-    } else if (isServerControl) {
-      probeTimeout.recordLatePass();
-    } else if (wasProbing) {
-      sendProbe(worker);
-    }
+    if (passedRoundNumber == roundNumber)
+      durationNanosByWorker.put(worker, scheduler.getNanos() - roundStartNanos);
+    else if (wasProbing) sendProbe(worker);
   }
 
   public Set<WorkerSession> getExcludedWorkers() {
@@ -120,7 +109,6 @@ public final class PeerComparison {
     if (probe != null) {
       if (!isRoundOver()) return Optional.empty();
       probe = null;
-      probeTimeout.completeRound();
 
       Optional<String> cause = completeRound(request);
       if (cause.isPresent()) return cause;
@@ -135,29 +123,19 @@ public final class PeerComparison {
     return Optional.empty();
   }
 
-  private boolean isMachine() {
-    return resource != Resource.SERVERS;
-  }
-
   /** A suspect of a slow machine is only a guess, so each participant is judged by the others. */
   private void selectParticipants(List<WorkerSession> candidates) {
     suspects.clear();
     controls.clear();
     suspects.addAll(candidates);
-    suspects.removeIf(this::isBusy);
+    suspects.removeIf(WorkerSession::isBusy);
     if (suspects.isEmpty()) return;
     controls.addAll(workers.selectControls(suspects, roundNumber));
-    if (isMachine()) {
-      controls.removeIf(WorkerSession::isImpaired);
-      controls.addAll(suspects);
-      suspects.addAll(controls);
-      if (controls.size() < 2) controls.clear();
-    }
+    controls.removeIf(WorkerSession::isImpaired);
+    controls.addAll(suspects);
+    suspects.addAll(controls);
+    if (controls.size() < 2) controls.clear();
     if (controls.isEmpty()) suspects.clear();
-  }
-
-  private boolean isBusy(WorkerSession worker) {
-    return isMachine() && worker.isBusy();
   }
 
   private void startRound(Request request) {
@@ -171,7 +149,7 @@ public final class PeerComparison {
   }
 
   private void sendProbe(WorkerSession worker) {
-    if (probe != null && (!isMachine() || probingWorkers.add(worker))) worker.sendCommand(probe);
+    if (probe != null && probingWorkers.add(worker)) worker.sendCommand(probe);
   }
 
   /**
@@ -180,7 +158,7 @@ public final class PeerComparison {
   private boolean isRoundOver() {
     long elapsedNanos = scheduler.getNanos() - roundStartNanos;
     OptionalLong referenceNanos = findReferenceNanos();
-    if (referenceNanos.isEmpty()) return elapsedNanos >= probeTimeout.getTimeout().toNanos();
+    if (referenceNanos.isEmpty()) return elapsedNanos >= ProbeTimeout.MIN_TIMEOUT.toNanos();
     limitNanos =
         Math.max(
             2 * longestPassNanos,
@@ -191,7 +169,7 @@ public final class PeerComparison {
 
   /** Returns the median duration of the controls' probes of the machine, once it is known. */
   private OptionalLong findReferenceNanos() {
-    if (!isMachine() || controls.isEmpty()) return OptionalLong.empty();
+    if (controls.isEmpty()) return OptionalLong.empty();
     return controls.stream()
         .flatMap(worker -> Stream.ofNullable(durationNanosByWorker.get(worker)))
         .mapToLong(Long::longValue)
@@ -202,7 +180,7 @@ public final class PeerComparison {
 
   private boolean hasPassed(WorkerSession worker) {
     Long durationNanos = durationNanosByWorker.get(worker);
-    return durationNanos != null && (!isMachine() || durationNanos <= limitNanos);
+    return durationNanos != null && durationNanos <= limitNanos;
   }
 
   private Optional<String> completeRound(Request request) {
@@ -211,18 +189,16 @@ public final class PeerComparison {
       else worker.recordFailedProbe(this, EXCLUSION);
     }
     // A worker that passes as soon as it is idle was slowed by its tasks, as the next one would be.
-    if (excludedWorkers.removeIf(this::hasPassed)
-        && roundNumber == exclusionRoundNumber + 1
-        && isMachine()) slownessFactor = Math.min(2 * slownessFactor, 16);
+    if (excludedWorkers.removeIf(this::hasPassed) && roundNumber == exclusionRoundNumber + 1)
+      slownessFactor = Math.min(2 * slownessFactor, 16);
     excludedWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
     probingWorkers.removeIf(worker -> workers.findSession(worker.getConnection()) == null);
-    if (isMachine() && findReferenceNanos().isEmpty()) controls.clear();
+    if (findReferenceNanos().isEmpty()) controls.clear();
     // If one machine both passes and fails, then another may fail three times by chance.
-    if (isMachine()
-        && completedRoundCount > 0
+    if (completedRoundCount > 0
         && (suspects.stream().anyMatch(this::hasPassed)
             || !controls.stream().allMatch(this::hasPassed))) controls.clear();
-    suspects.removeIf(worker -> hasPassed(worker) || isBusy(worker));
+    suspects.removeIf(worker -> hasPassed(worker) || worker.isBusy());
     controls.removeIf(worker -> !hasPassed(worker));
     for (WorkerSession control : controls)
       longestPassNanos =
@@ -232,23 +208,19 @@ public final class PeerComparison {
     completedRoundCount = 0;
     longestPassNanos = 0;
 
-    if (isConsistent && isMachine()) {
+    if (isConsistent) {
       // A slow worker that has no tasks is kept from getting any, which needs no restart.
       for (WorkerSession worker : suspects) {
         if (!request.attemptWorkers().contains(worker)) excludeWorker(worker);
       }
     }
     suspects.retainAll(request.attemptWorkers());
-    // An outage may have ended meanwhile. A slow worker lets a checkpoint through now and then.
-    boolean isHeldUp = isMachine() || !request.suspects().isEmpty();
-    if (isConsistent && !suspects.isEmpty() && isHeldUp && canSpareSuspects(request))
+    if (isConsistent && !suspects.isEmpty() && canSpareSuspects(request))
       return Optional.of(excludeSuspects());
     // These probes cost processor time and bandwidth, so a job that stays slow gets few of them.
-    if (isMachine()) {
-      remainingPauseTickCount = Math.max(pauseTickCount, 2 * Timeouts.SILENCE_TICKS);
-      if (!request.suspects().isEmpty())
-        pauseTickCount = Math.min(MAX_PAUSE_TICKS, 2 * remainingPauseTickCount);
-    }
+    remainingPauseTickCount = Math.max(pauseTickCount, 2 * Timeouts.SILENCE_TICKS);
+    if (!request.suspects().isEmpty())
+      pauseTickCount = Math.min(MAX_PAUSE_TICKS, 2 * remainingPauseTickCount);
     return Optional.empty();
   }
 
@@ -271,10 +243,7 @@ public final class PeerComparison {
     exclusionRoundNumber = roundNumber;
     String names = suspects.stream().map(WorkerSession::getName).collect(Collectors.joining(", "));
     String controlName = controls.iterator().next().getName();
-    return isMachine()
-        ? "Worker %s is slow: its %s takes over %d times as long as that of worker %s"
-            .formatted(names, resource.name().toLowerCase(Locale.ROOT), slownessFactor, controlName)
-        : "Worker %s cannot reach a store, input or output that worker %s reaches"
-            .formatted(names, controlName);
+    return "Worker %s is slow: its %s takes over %d times as long as that of worker %s"
+        .formatted(names, resource.name().toLowerCase(Locale.ROOT), slownessFactor, controlName);
   }
 }

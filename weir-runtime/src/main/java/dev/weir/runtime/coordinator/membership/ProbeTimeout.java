@@ -10,7 +10,7 @@ public final class ProbeTimeout {
   static final Duration MIN_TIMEOUT = Duration.ofSeconds(4);
 
   /** A write and a read of 8 s each, above which a worker reports an outage and is no control. */
-  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(16);
+  static final Duration MAX_TIMEOUT = Duration.ofSeconds(16);
 
   private Duration timeout = MIN_TIMEOUT;
   private boolean hasTimelyPass;

@@ -83,9 +83,11 @@ public final class WorkerRegistry {
 
   /**
    * Returns those of the workers that pass {@code filter} which a job should use: the preferred
-   * ones, and others if those are too few.
+   * ones, and others if those are too few. {@code isExcluded} tells which have failed its own
+   * probes.
    */
-  public List<WorkerSession> listUsable(int minWorkerCount, Predicate<WorkerSession> filter) {
+  public List<WorkerSession> listUsable(
+      int minWorkerCount, Predicate<WorkerSession> filter, Predicate<WorkerSession> isExcluded) {
     List<WorkerSession> preferred =
         sessionsByName.values().stream().filter(WorkerSession::isPreferred).filter(filter).toList();
     if (preferred.size() >= minWorkerCount) return preferred;
@@ -94,7 +96,8 @@ public final class WorkerRegistry {
     return listResponsive().stream()
         .filter(session -> !session.isLeaving() && filter.test(session))
         .sorted(
-            Comparator.comparing(WorkerSession::isImpaired)
+            Comparator.comparing(isExcluded::test)
+                .thenComparing(WorkerSession::isImpaired)
                 .thenComparingInt(WorkerSession::getQuarantineTickCount)
                 .thenComparing(WorkerSession::isDraining)
                 .thenComparing(WorkerSession::isSlow))

@@ -8,6 +8,8 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.MessageTooLargeException;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.ServerId;
+import dev.weir.runtime.protocol.ServerStall;
 import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import dev.weir.state.StateUsage;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The leader's view of one connected worker. */
 public final class WorkerSession {
@@ -52,8 +55,8 @@ public final class WorkerSession {
   private int cutQuarantineTickCount = SETTLING_TICKS;
   private int impairedTickCount;
 
-  /** How long each comparison whose probe the worker has failed keeps it impaired. */
-  private final Map<PeerComparison, Integer> failedProbeTickCounts = new HashMap<>();
+  /** How long each check whose probe the worker has failed keeps it impaired. */
+  private final Map<Object, Integer> failedProbeTickCounts = new HashMap<>();
 
   private int slowTickCount;
   private int heartbeatAgeTickCount;
@@ -66,7 +69,8 @@ public final class WorkerSession {
           new Report.Readiness(List.of(), List.of(), Map.of()),
           0,
           new ClusterStatus.WorkerUsage(0, 0, StateUsage.NONE),
-          null);
+          null,
+          List.of());
 
   /** {@code failureHandler} gets the report that takes the place of an unsendable command. */
   WorkerSession(Connection connection, Report.WorkerHello hello, Consumer<Report> failureHandler) {
@@ -190,6 +194,14 @@ public final class WorkerSession {
         .anyMatch(metrics -> metrics.attempt().equals(attempt) && metrics.outage() != null);
   }
 
+  public Stream<ServerStall> streamStalls(AttemptId attempt) {
+    return heartbeat.stalls().stream().filter(stall -> stall.attempt().equals(attempt));
+  }
+
+  public Optional<ServerStall> findStall(AttemptId attempt, ServerId server) {
+    return streamStalls(attempt).filter(stall -> stall.server().equals(server)).findFirst();
+  }
+
   /** Returns whether the {@code deliveryNanos} of {@code attempt} exceed {@code threshold}. */
   public boolean hasSlowWrite(AttemptId attempt, Duration threshold) {
     return heartbeat.attempts().stream()
@@ -292,12 +304,12 @@ public final class WorkerSession {
   }
 
   /** Keeps the worker impaired until {@link #recordPassedProbe}, or for {@code timeout}. */
-  void recordFailedProbe(PeerComparison comparison, Duration timeout) {
-    failedProbeTickCounts.put(comparison, Timeouts.countTicks(timeout));
+  void recordFailedProbe(Object check, Duration timeout) {
+    failedProbeTickCounts.put(check, Timeouts.countTicks(timeout));
   }
 
-  void recordPassedProbe(PeerComparison comparison) {
-    failedProbeTickCounts.remove(comparison);
+  void recordPassedProbe(Object check) {
+    failedProbeTickCounts.remove(check);
   }
 
   boolean isImpaired() {

@@ -14,7 +14,6 @@ import dev.weir.runtime.control.JobStatus.StageStatus;
 import dev.weir.runtime.control.JobStatus.WatermarkStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.attempt.GarbageCollector;
-import dev.weir.runtime.coordinator.attempt.Publications;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.protocol.AttemptMetrics;
 import java.time.Duration;
@@ -118,8 +117,7 @@ public record JobStatusBuilder(
 
   private List<SinkStatus> listSinks(long lagMillis) {
     CheckpointLog log = job.getRecord().checkpoints();
-    Optional<Publications> publications =
-        Optional.ofNullable(attempt).flatMap(AttemptController::findPublications);
+
     return job.findOutput().stream()
         .flatMap(
             output ->
@@ -140,8 +138,8 @@ public record JobStatusBuilder(
                                     .orElseGet(
                                         () -> lagMillis + computeDelayMillis(log, sink.name())),
                                 sink.commitIntervalMillis(),
-                                publications
-                                    .flatMap(current -> current.findOutage(sink.name()))
+                                Optional.ofNullable(attempt)
+                                    .flatMap(current -> current.findSinkOutage(sink.name()))
                                     .orElse(""))))
         .toList();
   }

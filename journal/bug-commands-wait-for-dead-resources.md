@@ -1,0 +1,18 @@
+# Commands waited for a dead resource, or stopped the output
+
+**Found by** independent tests of the sinks, of the commands and of recorded requests.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `record/savepoint-hangs-while-sink-down` | Only the wait for the publication had a timeout, and the checkpoint was never triggered | The wait for the save is refused after 30 s of an outage of a sink, a [silent server](bug-hung-resources.md) or missing workers |
+| `sinks/upgrade-of-silent-sink-stops-other-sinks` | A sink without a failure passed as available, so the sources stopped at the savepoint | Each changed sink first publishes a new checkpoint, while the others continue. The pause is then limited to 30 s plus twice the time of that flush |
+| An upgrade while the only sink is down (a reading of the code) | The timeout applied only to jobs with several sinks | It is refused after 30 s |
+| `control/upgrade-beyond-workers-stops-output` | Only the previous `--min-workers` was checked | The savepoint waits until the new version has its workers, and is refused after 30 s |
+
+**Cost.** An upgrade that changes one of several sinks takes one more checkpoint. An upgrade of a job with one sink no longer outlasts an outage of over 30 s.
+
+**Unchanged.** A stop waits for all sinks, as documented. A rescale of a job whose only sink is down is applied, and returns when the sink does.
+
+**Replaced test.** `HeapReservationTest.acceptsUpgradeThatLacksWorkersButNoHeap` required the acceptance that stopped the output. Its successor requires the refusal, and still that heap is not blamed.
+
+**Tests.** `HungResourceTest.refusesSavepointAndUpgradeWhileTheOnlySinkIsDown`, `SeveralSinksTest.refusesRemovalOfSilentSinkWithoutPausingOthers`, `WaitingJobUpgradeTest.refusesUpgradeThatNeedsMoreWorkersThanTheClusterHas`.
