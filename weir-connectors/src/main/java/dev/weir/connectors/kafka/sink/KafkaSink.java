@@ -169,6 +169,10 @@ public final class KafkaSink implements Sink {
       checkNoRowsWithoutCommit(
           new CommitLog(client, settings.getCommitsTopicName()), topics.values());
       var _ = new TopicSync(settings, client, streams).enableSync(ConfigurationException::new);
+      for (var topic : topics.entrySet()) {
+        if (options.getStreamOptions(topic.getKey()).topic() != null)
+          new TopicOwner(settings, client, topic.getValue().name()).markTopic();
+      }
       Map<String, Integer> shardCounts = new LinkedHashMap<>();
       topics.forEach((stream, topic) -> shardCounts.put(stream, topic.partitionCount()));
       return shardCounts;

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StreamBinder(OutputOptions options, SinkSettings settings) {
   /** A job's last rows are followed only by markers, which may be repeated. */
-  private static final int TAIL_OFFSET_COUNT = 16;
+  static final int TAIL_OFFSET_COUNT = 16;
 
   Map<String, String> bindStreams(
       List<OutputSchema<?>> streams, Map<String, String> savedBindings, boolean isTrial)
@@ -124,13 +124,22 @@ record StreamBinder(OutputOptions options, SinkSettings settings) {
           new OutputTopics(settings, client).listPartitions(stream.name());
       CommittedRecordReader reader = new CommittedRecordReader(client);
       Map<Integer, Long> offsets = new TreeMap<>();
+      boolean hasRecords = false;
       for (var end :
           reader.readEndOffsets(partitions, IsolationLevel.READ_UNCOMMITTED).entrySet()) {
         if (end.getValue() == 0) continue;
         checkNoOtherJob(reader, end.getKey(), end.getValue());
         offsets.put(end.getKey().partition(), end.getValue());
+        hasRecords =
+            hasRecords
+                || end.getKey().partition() > 0
+                || end.getValue() > 1
+                || reader.readStartOffset(end.getKey()) > 0
+                || hasTailBatch(reader, end.getKey(), 1, (batch, _) -> !batch.isControlBatch());
       }
-      if (!offsets.isEmpty()
+      if (offsets.containsKey(0))
+        new TopicOwner(settings, client, current.topic()).checkNoOtherOwner();
+      if (hasRecords
           && !stream.keyColumns().isEmpty()
           && current.partitioner() != StreamOptions.Partitioner.MURMUR2) {
         throw new ConfigurationException(

@@ -49,6 +49,10 @@ final class BatchHeader {
     return buffer.getInt(index + LEADER_EPOCH_INDEX);
   }
 
+  static void setLeaderEpoch(ByteBuffer buffer, int index, int epoch) {
+    buffer.putInt(index + LEADER_EPOCH_INDEX, epoch);
+  }
+
   static byte getFormat(ByteBuffer buffer, int index) {
     return buffer.get(index + FORMAT_INDEX);
   }

@@ -28,6 +28,11 @@ record BatchId(
     this(leaderEpoch, checksum, abortedProducerIds, OpenTransactions.NONE);
   }
 
+  /** Returns whether both checksums are known, and differ. */
+  boolean differsFrom(BatchId other) {
+    return checksum != NO_CHECKSUM && other.checksum != NO_CHECKSUM && checksum != other.checksum;
+  }
+
   /**
    * Reads the header that starts at {@code index}, which is the next one for {@code aborts}.
    *

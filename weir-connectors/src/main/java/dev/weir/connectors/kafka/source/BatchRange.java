@@ -33,9 +33,12 @@ record BatchRange(int lengthBytes, long nextOffset, BatchId lastBatch, int incom
           || (index > bytes.position() && BatchHeader.getBaseOffset(bytes, index) < nextOffset)) {
         throw createCorrupt(position, nextOffset, "its offsets are out of order");
       }
-      nextOffset = BatchHeader.getNextOffset(bytes, index);
-      lastBatch =
+      BatchId batch =
           BatchId.readHeader(bytes, index, aborts, position.mayBeCompacted() ? lastBatch : null);
+      if (BatchHeader.getBaseOffset(bytes, index) < nextOffset && batch.differsFrom(lastBatch))
+        throw createCorrupt(position, nextOffset, "it overlaps the previous batch");
+      nextOffset = BatchHeader.getNextOffset(bytes, index);
+      lastBatch = batch;
       index += batchBytes;
     }
     return new BatchRange(index - bytes.position(), nextOffset, lastBatch, incompleteBatchBytes);

@@ -22,6 +22,7 @@ final class BrokerFetchState {
   static final int MAX_RESPONSE_RECORD_BYTES = 4 << 20;
 
   private static final int MIN_RESPONSE_RECORD_BYTES = 64 << 10;
+  private static final int MIN_THROTTLED_RECORD_BYTES = 1 << 10;
 
   /** The first version that names topics by id. */
   private static final short MIN_FETCH_VERSION = 13;
@@ -53,7 +54,10 @@ final class BrokerFetchState {
   private long sendMillis;
   private long overdueMillis;
 
-  /** Shrinks while responses are overdue, so that they arrive in time on a slow link. */
+  /**
+   * Shrinks while responses are overdue, so that they arrive in time on a slow link, and while they
+   * are throttled: a broker sends no record of a response that exceeds the rest of a quota.
+   */
   private int responseRecordBytes = MAX_RESPONSE_RECORD_BYTES;
 
   /** Whether the last response had no records, so that an immediate repeat would be a busy loop. */
@@ -118,7 +122,7 @@ final class BrokerFetchState {
       return false;
     }
     overdueMillis = nowMillis + OVERDUE_REPEAT_MILLIS;
-    responseRecordBytes = Math.max(MIN_RESPONSE_RECORD_BYTES, responseRecordBytes / 4);
+    shrinkResponses(MIN_RESPONSE_RECORD_BYTES);
     return nowMillis - pending.getProgressMillis() >= OVERDUE_MILLIS;
   }
 
@@ -139,6 +143,15 @@ final class BrokerFetchState {
 
   @Nullable PartitionFetchState removeRequestedPartition(int partition) {
     return requestedPartitions.remove(partition);
+  }
+
+  void recordThrottledResponse() {
+    shrinkResponses(MIN_THROTTLED_RECORD_BYTES);
+  }
+
+  private void shrinkResponses(int minBytes) {
+    responseRecordBytes =
+        Math.min(responseRecordBytes, Math.max(minBytes, responseRecordBytes / 4));
   }
 
   void recordResponse(List<PartitionFetchState> servedPartitions) {

@@ -1,12 +1,13 @@
 package dev.weir.connectors.kafka.source;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -14,6 +15,8 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 /** Finds how far a reader must read to get all records that are committed now. Blocks. */
 record CommittedEndSearch(TopicInspector inspector, TopicMetadata metadata) {
   private static final int MAX_FETCH_BYTES = 1 << 20;
+  private static final int MAX_WINDOW_BATCH_COUNT = 16;
+  private static final int SEQUENTIAL_FETCH_COUNT = 4;
 
   /**
    * Returns each partition's last stable offset, or its high watermark if a committed record
@@ -35,61 +38,131 @@ record CommittedEndSearch(TopicInspector inspector, TopicMetadata metadata) {
     return endOffsets;
   }
 
+  /**
+   * Scans in offset order, and bisects each unread range that may have a marker or a plain record.
+   */
   private boolean mayHaveCommittedRecord(int partition, long startOffset, long endOffset)
       throws IOException {
-    Set<Long> openProducerIds = new HashSet<>();
-    Optional<SequenceOrigin> lastOrigin = Optional.empty();
+    Map<Long, Header> lastHeadersByOpenProducer = new HashMap<>();
+    Deque<List<Header>> windows = new ArrayDeque<>();
     long offset = startOffset;
+    long windowOffsetCount = 0;
+    int unexplainedCount = 0;
     while (offset < endOffset) {
-      long fetchOffset = offset;
-      Optional<SequenceOrigin> origin = Optional.empty();
-      for (RecordBatch batch : fetchBatches(partition, fetchOffset, MAX_FETCH_BYTES)) {
-        if (!batch.isTransactional() || !batch.isValid()) return true;
-        if (!batch.isControlBatch()) openProducerIds.add(batch.producerId());
-        else if (openProducerIds.remove(batch.producerId())
-            && !AbortedTransactions.isAbortMarker(batch)) return true;
-        offset = batch.nextOffset();
-        origin = SequenceOrigin.findOrigin(batch);
+      List<Header> window = windows.peek();
+      long gapEndOffset = window == null ? endOffset : window.getFirst().baseOffset();
+      if (window == null
+          || (gapEndOffset > offset
+              && !isGapExplained(offset, window, lastHeadersByOpenProducer))) {
+        // A producer that the first fetch lacks mostly starts soon after it.
+        boolean awaitsProducer = window != null && unexplainedCount++ < SEQUENTIAL_FETCH_COUNT;
+        long fetchOffset;
+        if (offset == startOffset
+            || awaitsProducer
+            || gapEndOffset - offset <= 2 * windowOffsetCount) fetchOffset = offset;
+        else if (window == null) fetchOffset = endOffset - 2 * windowOffsetCount;
+        else fetchOffset = offset + (gapEndOffset - offset) / 2;
+        List<Header> fetched =
+            fetchWindow(
+                partition,
+                fetchOffset,
+                gapEndOffset,
+                fetchOffset == offset ? Set.of() : lastHeadersByOpenProducer.keySet());
+        // The reader reports a batch that is damaged or that the leader does not return.
+        if (fetched.isEmpty() || fetched.stream().anyMatch(Header::isReadable)) return true;
+        windowOffsetCount = fetched.getLast().nextOffset() - fetched.getFirst().baseOffset();
+        if (fetched.getFirst().baseOffset() < gapEndOffset) windows.push(fetched);
+        else if (fetchOffset == offset) return true;
+        else windowOffsetCount = gapEndOffset - offset;
+        continue;
       }
-      // The reader reports a batch that is damaged or that the leader does not return.
-      if (offset <= fetchOffset) return true;
-      if (fetchOffset == startOffset && offset < endOffset)
-        lastOrigin = fetchOrigin(partition, endOffset - 1);
-      if (origin.isPresent() && origin.equals(lastOrigin)) return false;
+      int producerCount = lastHeadersByOpenProducer.size();
+      for (Header header : windows.pop()) {
+        if (header.nextOffset() <= offset) continue;
+        if (!header.isMarker()) lastHeadersByOpenProducer.put(header.producerId(), header);
+        else if (lastHeadersByOpenProducer.remove(header.producerId()) != null && !header.isAbort())
+          return true;
+        offset = header.nextOffset();
+      }
+      // The later windows were fetched without regard to the new producer.
+      if (lastHeadersByOpenProducer.size() > producerCount
+          && unexplainedCount <= SEQUENTIAL_FETCH_COUNT) windows.clear();
     }
     return false;
   }
 
-  private Optional<SequenceOrigin> fetchOrigin(int partition, long offset) throws IOException {
-    Iterator<? extends RecordBatch> batches = fetchBatches(partition, offset, 1).iterator();
-    return batches.hasNext()
-        ? Optional.of(batches.next())
-            .filter(RecordBatch::isValid)
-            .flatMap(SequenceOrigin::findOrigin)
-        : Optional.empty();
-  }
-
-  private Iterable<? extends RecordBatch> fetchBatches(int partition, long offset, int maxBytes)
-      throws IOException {
-    KafkaPosition position =
-        KafkaPosition.createUnbounded(
-            metadata.identity(), partition, offset, KafkaPosition.NO_EPOCH);
-    return inspector.fetchUncommittedBatches(metadata, position, maxBytes);
+  /**
+   * Returns whether only records of open transactions lie between {@code offset} and {@code
+   * window}. A marker or another producer's record takes an offset, but none of their sequence
+   * numbers.
+   */
+  private static boolean isGapExplained(
+      long offset, List<Header> window, Map<Long, Header> lastHeadersByOpenProducer) {
+    Set<Long> countedIds = new HashSet<>();
+    long recordCount = 0;
+    for (Header header : window) {
+      Header last = lastHeadersByOpenProducer.get(header.producerId());
+      if (countedIds.add(header.producerId())
+          && last != null
+          && !header.isMarker()
+          && header.producerEpoch() == last.producerEpoch())
+        recordCount += header.baseSequence() - last.getNextSequence();
+    }
+    return recordCount == window.getFirst().baseOffset() - offset;
   }
 
   /**
-   * A transactional data batch's producer, and its offset minus its sequence number. A marker or
-   * another producer's record takes an offset but no sequence number of this producer, so none lies
-   * between two batches with equal origins.
+   * Returns the batches of one fetch, and some further ones until each of {@code producerIds} has
+   * one.
    */
-  private record SequenceOrigin(long producerId, short producerEpoch, long offset) {
-    static Optional<SequenceOrigin> findOrigin(RecordBatch batch) {
-      if (!batch.isTransactional() || batch.isControlBatch()) return Optional.empty();
-      return Optional.of(
-          new SequenceOrigin(
-              batch.producerId(),
-              batch.producerEpoch(),
-              batch.baseOffset() - batch.baseSequence()));
+  private List<Header> fetchWindow(
+      int partition, long startOffset, long endOffset, Set<Long> producerIds) throws IOException {
+    List<Header> headers = new ArrayList<>();
+    long offset = startOffset;
+    long fetchOffset;
+    do {
+      fetchOffset = offset;
+      KafkaPosition position =
+          KafkaPosition.createUnbounded(
+              metadata.identity(), partition, offset, KafkaPosition.NO_EPOCH);
+      for (RecordBatch batch :
+          inspector.fetchUncommittedBatches(metadata, position, MAX_FETCH_BYTES)) {
+        if (batch.baseOffset() >= endOffset && !headers.isEmpty()) return headers;
+        headers.add(Header.readHeader(batch));
+        offset = batch.nextOffset();
+      }
+    } while (offset > fetchOffset
+        && offset < endOffset
+        && headers.size() < MAX_WINDOW_BATCH_COUNT
+        && !headers.stream().map(Header::producerId).toList().containsAll(producerIds));
+    return headers;
+  }
+
+  /** {@code isReadable} means that the batch is not transactional, or damaged. */
+  private record Header(
+      long baseOffset,
+      long nextOffset,
+      long producerId,
+      short producerEpoch,
+      long baseSequence,
+      boolean isReadable,
+      boolean isMarker,
+      boolean isAbort) {
+    static Header readHeader(RecordBatch batch) {
+      boolean isReadable = !batch.isTransactional() || !batch.isValid();
+      return new Header(
+          batch.baseOffset(),
+          batch.nextOffset(),
+          batch.producerId(),
+          batch.producerEpoch(),
+          batch.baseSequence(),
+          isReadable,
+          batch.isControlBatch(),
+          !isReadable && batch.isControlBatch() && AbortedTransactions.isAbortMarker(batch));
+    }
+
+    long getNextSequence() {
+      return baseSequence + nextOffset - baseOffset;
     }
   }
 }

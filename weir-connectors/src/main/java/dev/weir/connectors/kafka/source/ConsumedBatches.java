@@ -3,6 +3,7 @@ package dev.weir.connectors.kafka.source;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
@@ -10,6 +11,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 final class ConsumedBatches {
   private final Map<Integer, NavigableMap<Long, BatchId>> batchesByPartition = new HashMap<>();
   private final Map<Integer, Long> connectionCountsByPartition = new HashMap<>();
+  private final Map<Integer, Long> overlapOffsetsByPartition = new HashMap<>();
   private boolean tracksTransactions;
 
   /** {@code connectionCount} is that at the arrival of the batch, which may have been buffered. */
@@ -17,11 +19,21 @@ final class ConsumedBatches {
       int partition, RecordBatch batch, AbortedTransactions aborts, long connectionCount) {
     connectionCountsByPartition.put(partition, connectionCount);
     NavigableMap<Long, BatchId> batches = getBatchesByLastOffset(partition);
-    Map.Entry<Long, BatchId> previous =
-        tracksTransactions ? batches.lowerEntry(batch.lastOffset()) : null;
-    batches.put(
-        batch.lastOffset(),
-        BatchId.identifyBatch(batch, aborts, previous == null ? null : previous.getValue()));
+    Map.Entry<Long, BatchId> previous = batches.lowerEntry(batch.lastOffset());
+    BatchId id =
+        BatchId.identifyBatch(
+            batch, aborts, previous == null || !tracksTransactions ? null : previous.getValue());
+    // The CRC does not cover the base offset, and the consumer skips records below its position.
+    if (previous != null
+        && previous.getKey() >= batch.baseOffset()
+        && id.differsFrom(previous.getValue()))
+      overlapOffsetsByPartition.putIfAbsent(partition, previous.getKey() + 1);
+    batches.put(batch.lastOffset(), id);
+  }
+
+  /** Returns an offset whose batch starts within the previous one, since the last reset. */
+  Optional<Long> findOverlap(int partition) {
+    return Optional.ofNullable(overlapOffsetsByPartition.get(partition));
   }
 
   /** Forgets all batches of the partition, which is next read from {@code position}. */
@@ -29,6 +41,7 @@ final class ConsumedBatches {
     tracksTransactions = position.mayBeCompacted();
     NavigableMap<Long, BatchId> batches = getBatchesByLastOffset(position.getPartition());
     batches.clear();
+    overlapOffsetsByPartition.remove(position.getPartition());
     batches.put(position.getOffset() - 1, position.getLastBatch());
   }
 

@@ -216,6 +216,7 @@ final class ConsumerFetcher extends Fetcher {
         followerRetryMillis = null;
         replaceConsumer();
       }
+      if (usesFollowers && followerRetryMillis != null) replaceConsumer();
       probeIdlePartitions();
       pollConsumer();
     } catch (IOException exception) {
@@ -251,8 +252,7 @@ final class ConsumerFetcher extends Fetcher {
     properties.put("bootstrap.servers", String.join(",", liveServers));
     properties.putIfAbsent("max.poll.records", 2_000);
     properties.putIfAbsent("max.partition.fetch.bytes", partitionFetchBytes);
-    // One paused partition keeps the whole response in memory.
-    properties.putIfAbsent("fetch.max.bytes", 1 << 20);
+    properties.putIfAbsent("fetch.max.bytes", stallDetector.computeFetchBytes());
     properties.putIfAbsent("fetch.min.bytes", 64 << 10);
     properties.putIfAbsent("fetch.max.wait.ms", 200);
     properties.putIfAbsent("request.timeout.ms", stallDetector.computeRequestTimeoutMillis());
@@ -383,6 +383,7 @@ final class ConsumerFetcher extends Fetcher {
         getVerifiedMetadata(),
         queue.getFetchPosition(),
         consumedBatches.getConnectionCount(position.partition()));
+    checkNoOverlap(position.partition());
     Objects.requireNonNull(verifiersByQueue.get(queue))
         .verifyRecords(queue.getFetchPosition(), records, next.offset());
     stallDetector.recordFetch(queue.getFetchPosition().getPartition());
@@ -398,6 +399,17 @@ final class ConsumerFetcher extends Fetcher {
     if (!queue.reserveChunk(chunk.getSizeBytes())) return false;
     queue.addChunk(chunk, next.offset(), lastBatch);
     return true;
+  }
+
+  /** Only a leader's log may halt the job. */
+  private void checkNoOverlap(int partition) throws IOException {
+    Long offset = consumedBatches.findOverlap(partition).orElse(null);
+    if (offset == null) return;
+    if (!usesFollowers)
+      throw InputFailures.createCorrupt(
+          location.name(), partition, offset, "it overlaps the previous batch");
+    avoidFollowers();
+    throw new IOException("the follower's batch at offset=%d is damaged".formatted(offset));
   }
 
   private void probeIdlePartitions() throws IOException {

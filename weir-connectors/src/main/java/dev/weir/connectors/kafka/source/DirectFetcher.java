@@ -309,6 +309,10 @@ final class DirectFetcher extends Fetcher {
     if (response.error() != Errors.NONE) {
       throw new IOException("broker " + broker.node.id() + " answered " + response.error());
     }
+    if (response.throttleTimeMs() > 0 && response.data().responses().isEmpty()) {
+      broker.recordThrottledResponse();
+      return;
+    }
     List<PartitionFetchState> servedPartitions = new ArrayList<>();
     boolean isBacklogChanged = false;
     boolean hasEarlierRecords = false;

@@ -65,9 +65,7 @@ final class DivergenceCheck {
     String topicName = position.getTopicName();
     int partition = position.getPartition();
     BatchId actual = inspector.identifyPrecedingBatch(metadata, partition, offset);
-    if (expected.checksum() != BatchId.NO_CHECKSUM
-        && actual.checksum() != BatchId.NO_CHECKSUM
-        && actual.checksum() != expected.checksum())
+    if (actual.differsFrom(expected))
       throw InputFailures.createTruncated(topicName, partition, offset);
     Set<Long> expectedIds = expected.abortedProducerIds();
     Set<Long> actualIds = actual.abortedProducerIds();

@@ -91,14 +91,19 @@ final class PartitionFetchState {
       return false;
     }
     long nextOffset = position.getOffset();
+    int recordEpoch = position.getLeaderEpoch();
     for (int index = bytes.position();
         index < bytes.position() + range.lengthBytes();
         index += BatchHeader.getBatchBytes(bytes, index)) {
       // The task would halt the job, although the leader may have an intact copy.
-      if (selector.isOnFollower()
-          && (BatchHeader.getBaseOffset(bytes, index) > nextOffset
-              || !BatchHeader.hasValidCrc(bytes, index)))
+      if (selector.isOnFollower() && !isIntact(bytes, index, nextOffset, recordEpoch))
         throw new IOException("the follower's batch at offset=%d is damaged".formatted(nextOffset));
+      recordEpoch = BatchHeader.getLeaderEpoch(bytes, index);
+      if (currentLeaderEpoch != KafkaPosition.NO_EPOCH && recordEpoch > currentLeaderEpoch) {
+        // A position with that epoch would take all later metadata for stale.
+        BatchHeader.setLeaderEpoch(bytes, index, KafkaPosition.NO_EPOCH);
+        return queueBatches(result, memory);
+      }
       nextOffset = BatchHeader.getNextOffset(bytes, index);
       memory.codecs.loadCodec(topicName, BatchHeader.getCompressionId(bytes, index));
     }
@@ -115,6 +120,15 @@ final class PartitionFetchState {
           range.lastBatch());
     }
     return true;
+  }
+
+  /** The CRC covers neither the base offset nor the leader epoch. */
+  private boolean isIntact(ByteBuffer bytes, int index, long offset, int previousEpoch) {
+    int epoch = BatchHeader.getLeaderEpoch(bytes, index);
+    return BatchHeader.getBaseOffset(bytes, index) <= offset
+        && epoch >= previousEpoch
+        && epoch <= currentLeaderEpoch
+        && BatchHeader.hasValidCrc(bytes, index);
   }
 
   /** Moves the partition to {@code newReplica}. The old one's pending response is ignored. */

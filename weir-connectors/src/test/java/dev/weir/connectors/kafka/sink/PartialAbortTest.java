@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobArguments;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.sink.ChunkIterator;
@@ -176,6 +177,26 @@ class PartialAbortTest extends TransactionLogFixture {
     assertThat(earlier.readTopic("rows")).isEqualTo(expectedRecords);
     assertThatThrownBy(() -> bindTopic(reference, topic))
         .hasMessageContaining("rows of another Weir job");
+  }
+
+  @Test
+  void refusesEmptyTopicThatAnotherOutputHasNamed() throws Exception {
+    TestOutput owner = createOutput("empty", "direct");
+    String topic = owner.prefix + ".rows";
+    String location =
+        "kafka://%s/first?rows.topic=%s".formatted(cluster.getBootstrapServers(), topic);
+    for (int submission = 0; submission < 2; submission++) {
+      var sink =
+          new KafkaConnectorFactory()
+              .createSink(location + "&rows.partitioner=weir", new JobArguments(Map.of()));
+      var streams = List.<OutputSchema<?>>of(TestOutput.STREAM);
+      sink.withBindings(streams, sink.bindStreams(streams, Map.of(), false))
+          .prepareStreams(streams, 1);
+    }
+    assertThatThrownBy(() -> bindTopic(createOutput("second", "direct"), topic))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("transactional id weir-first.");
+    assertThat(owner.readTopic("rows")).isEmpty();
   }
 
   @Test

@@ -21,4 +21,13 @@ final class BrokerFetchStateTest {
     assertThat(request.maxWait()).isGreaterThanOrEqualTo(5_000);
     assertThat(request.minBytes()).isZero();
   }
+
+  @Test
+  void shrinksThrottledFetchesUntilOneIsServed() {
+    BrokerFetchState broker = new BrokerFetchState(Node.noNode());
+    for (int count = 0; count < 10; count++) broker.recordThrottledResponse();
+    assertThat(broker.createRequest(List.of(), 0).build().maxBytes()).isEqualTo(1 << 10);
+    broker.recordResponse(List.of());
+    assertThat(broker.createRequest(List.of(), 0).build().maxBytes()).isEqualTo(2 << 10);
+  }
 }

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Broker 0 leads, and broker 1 is the follower in the readers' rack. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -59,12 +61,7 @@ final class FailedFollowerTest {
   @Test
   void readsBatchFromLeaderIfTheFollowersCopyIsDamaged() throws Exception {
     List<String> expectedRecords = createTopicWithRecords();
-    Path log =
-        cluster
-            .getBroker(1)
-            .getDataDirectory()
-            .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
-    try (FileChannel channel = FileChannel.open(log, StandardOpenOption.WRITE)) {
+    try (FileChannel channel = FileChannel.open(getFollowerLog(), StandardOpenOption.WRITE)) {
       channel.write(ByteBuffer.wrap(new byte[] {'!'}), channel.size() - 3);
     }
     for (String readerName : READER_NAMES) {
@@ -72,6 +69,38 @@ final class FailedFollowerTest {
         assertThat(driver.readToOffset(0, 10)).isEqualTo(expectedRecords);
       }
     }
+  }
+
+  /** The CRC covers neither the base offset, which ends at index 7, nor the leader epoch. */
+  @ParameterizedTest
+  @CsvSource({"direct, 7, 8", "consumer, 7, 8", "direct, 14, 1"})
+  void readsBatchFromLeaderIfTheFollowersHeaderIsDamaged(
+      String readerName, int fieldIndex, byte value) throws Exception {
+    var _ = createTopicWithRecords();
+    Source<String> source = createSource(readerName);
+    long batchIndex = Files.size(getFollowerLog());
+    try (ReaderDriver driver = new ReaderDriver(source)) {
+      driver.readToOffset(0, 10);
+      PartitionPosition position = driver.reader.getPosition(0);
+      List<String> expectedRecords;
+      try (var producer = topic.createProducer(Map.of("linger.ms", 10_000))) {
+        expectedRecords = topic.appendValues(producer, 0, generateValues("later", 10));
+      }
+      try (FileChannel channel = FileChannel.open(getFollowerLog(), StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.wrap(new byte[] {value}), batchIndex + fieldIndex);
+      }
+      try (ReaderDriver next = new ReaderDriver(source, List.of(position))) {
+        assertThat(next.readRecords(0, 10)).isEqualTo(expectedRecords);
+        assertThat(KafkaPosition.decodePosition(next.reader.getPosition(0)).leaderEpoch()).isZero();
+      }
+    }
+  }
+
+  private Path getFollowerLog() {
+    return cluster
+        .getBroker(1)
+        .getDataDirectory()
+        .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
   }
 
   /** The pause also stops the controllers' quorum, so the follower stays in sync. */

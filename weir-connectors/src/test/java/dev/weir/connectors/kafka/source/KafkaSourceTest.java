@@ -255,6 +255,28 @@ final class KafkaSourceTest {
     }
   }
 
+  /** The committed row lies in a range that the search first skips. */
+  @Test
+  void findsCommittedEndAmongAlternatingOpenTransactions() throws Exception {
+    topic.createTopic(2);
+    var table = TestTopic.createTable(topic.getLocation(), "direct", "bounded", "false");
+    try (var first = createTransactionalProducer("first");
+        var second = createTransactionalProducer("second");
+        var committer = createTransactionalProducer("committer")) {
+      for (var producer : List.of(first, second, committer)) producer.beginTransaction();
+      for (int index = 0; index < 40; index++) {
+        for (int partition = 0; partition < 2; partition++)
+          topic.appendValues(
+              index % 2 == 0 ? first : second, partition, List.of("x".repeat(400_000)));
+        if (index != 27) continue;
+        topic.appendValues(committer, 1, List.of("committed"));
+        committer.commitTransaction();
+      }
+      assertThat(table.fetchEndOffsets(table.discoverPartitions(List.of())))
+          .contains(Map.of(0, 0L, 1, 42L));
+    }
+  }
+
   /** The consumer's own fetch uses the principal's quota up before a marker is fetched again. */
   @Test
   void passesTransactionMarkerUnderQuota() throws Exception {
