@@ -11,7 +11,7 @@ The job then published 0.3 s after the kill.
 
 **Cost.** One more fetch for a partition with over 1 MiB after its last stable offset.
 
-**Still open.** The scan continues up to the last marker or change of producer, so transactions whose batches alternate are fetched in full; see the expected failure `kafka/interleaved-transactions-delay-recovery`.
-Untried: add up the sequence ranges of all open transactions, which `DescribeProducers` lists.
+**Several transactions.** That scan still fetched alternating transactions in full, and published nothing for 30 s. It now adds up the sequence differences of all open producers between two fetched windows, and bisects a range that they do not fill.
+The job published 0.3 s after the kill. The first version still failed: with batches of 1 MB a window had one producer, so windows now extend until they have each open one. `DescribeProducers` was rejected, because its sequence numbers include records above the high watermark.
 
-**Test.** The script `kafka/transaction-scan-delays-recovery`. `KafkaSourceTest.tableLoadAwaitsRowBetweenBatchesOfOneOpenTransaction` checks that no committed row is skipped.
+**Test.** The scripts `kafka/transaction-scan-delays-recovery` and `kafka/interleaved-transactions-delay-recovery`. `KafkaSourceTest.tableLoadAwaitsRowBetweenBatchesOfOneOpenTransaction` and `findsCommittedEndAmongAlternatingOpenTransactions` check that no committed row is skipped.

@@ -22,12 +22,3 @@ and the backup precedes both. A repeat is the same with `a, a`. The original is 
 MinIO answers an upload after it has renamed the file, and does not sync the directory ([measured](scale.md)). Until the kernel writes that, a `GET`, a `HEAD` and a listing all come from the page cache, so every answer equals that of a durable object.
 The S3 API has no request that syncs, and a copy is renamed in the same way. A client could only wait for the kernel's write-back, about 5 to 30 s with no guarantee, before each save, which ends the promise on lag.
 It cannot fall back to an earlier checkpoint either, once rows are published. `chattr +D`, which `deploy/hosts` sets, closes the gap; without it the job halts, and publishes no wrong row.
-
-## Two jobs that name one empty topic
-
-Open (`kafka/two-jobs-name-one-topic`). The later writer halts, and needs a sink with another prefix. A refusal at submission needs an owner mark in Kafka, and none of these was implemented:
-
-- An aborted record is visible to consumers with Kafka's default isolation, and is no Avro or Protobuf value.
-- A bare abort marker does not tell a Weir job from another producer.
-- A topic has no free-form settings.
-- A consumer group's offset metadata needs a further ACL, expires after 7 days, and has no compare-and-swap.

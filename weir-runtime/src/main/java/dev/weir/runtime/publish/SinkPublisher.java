@@ -115,7 +115,12 @@ final class SinkPublisher implements SessionContext {
     this.reporter = reporter;
     offsetReporter =
         new OffsetReporter(
-            sources, deployment.firstCheckpoint(), platform.scheduler(), this::checkEpoch);
+            sources,
+            deployment.firstCheckpoint(),
+            platform.scheduler(),
+            this::checkEpoch,
+            this::isPublishedElsewhere,
+            deployment.shape().getOutput().listSinkNames().getFirst().equals(output.name()));
     lastUncertainCheckpoint = deployment.firstCheckpoint() - 1;
     slot = new SessionSlot(deployment, platform.scheduler().getBlockingExecutor());
     loop = new EventLoop(platform.scheduler(), platform.scheduler().getBlockingExecutor());
@@ -357,6 +362,16 @@ final class SinkPublisher implements SessionContext {
 
   @Override
   public void checkEpoch() throws IOException {
+    var _ = readCurrentRecord();
+  }
+
+  private boolean isPublishedElsewhere(long checkpoint) throws IOException {
+    return deployment.shape().getOutput().sinks().size() == 1
+        || List.of(output.name())
+            .containsAll(readCurrentRecord().checkpoints().listSinksBefore(checkpoint));
+  }
+
+  private JobRecord readCurrentRecord() throws IOException {
     String key = JobRecord.getKey(deployment.jobName());
     MetadataStore.Entry entry =
         platform
@@ -372,6 +387,7 @@ final class SinkPublisher implements SessionContext {
     if (currentEpoch != getEpoch())
       throw new FencedException(
           "Epoch %d was replaced by epoch %d".formatted(getEpoch(), currentEpoch));
+    return record;
   }
 
   /**

@@ -29,19 +29,10 @@ public final class SinkPublishers {
       StaleWriteCounter staleWrites,
       Consumer<Report> reporter) {
     for (NamedSink sink : sinks) {
-      // Lag monitors follow the first sink.
-      List<SourceNode<?>> reportedSources = publishersBySink.isEmpty() ? sources : List.of();
       publishersBySink.put(
           sink.name(),
           new SinkPublisher(
-              platform,
-              deployment,
-              sink,
-              reportedSources,
-              stagedOutput,
-              converter,
-              staleWrites,
-              reporter));
+              platform, deployment, sink, sources, stagedOutput, converter, staleWrites, reporter));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class OffsetReporterTest {
@@ -49,7 +50,7 @@ final class OffsetReporterTest {
 
   /** The commit of finished input is reported at once. */
   @Test
-  void reportsNothingAfterItsEpochWasReplaced() {
+  void reportsNothingAfterItsEpochWasReplaced() throws Exception {
     List<Map<Integer, Long>> reports = new CopyOnWriteArrayList<>();
     SourceNode<Long> node = createNode("input", reports::add);
     AtomicBoolean isReplaced = new AtomicBoolean();
@@ -61,7 +62,9 @@ final class OffsetReporterTest {
               scheduler,
               () -> {
                 if (isReplaced.get()) throw new FencedException("Epoch 1 was replaced");
-              });
+              },
+              _ -> true,
+              /* isFirstSink= */ true);
       reporter.recordPublication(
           new CommitRecord(1, Map.of("0", 100L), List.of(0), "job", 1), true);
       isReplaced.set(true);
@@ -74,7 +77,7 @@ final class OffsetReporterTest {
   }
 
   @Test
-  void omitsTheOffsetsOfAnUnreadSourceInTheCheckpointOfAnEarlierAttempt() {
+  void omitsTheOffsetsOfAnUnreadSourceInTheCheckpointOfAnEarlierAttempt() throws Exception {
     List<Map<Integer, Long>> reports = new CopyOnWriteArrayList<>();
     try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
       OffsetReporter reporter =
@@ -82,12 +85,34 @@ final class OffsetReporterTest {
               List.of(createNode("input", _ -> {}), createNode("added", reports::add)),
               /* firstCheckpoint= */ 3,
               scheduler,
-              () -> {});
+              () -> {},
+              _ -> true,
+              /* isFirstSink= */ true);
       reporter.recordPublication(createCommit(1, 500, 500), true);
       reporter.recordPublication(createCommit(2, 500, 501), true);
       reporter.recordPublication(createCommit(3, 7, 7), true);
 
       assertThat(reports).containsExactly(Map.of(0, 501L), Map.of(0, 7L));
+    }
+  }
+
+  @Test
+  void reportsOnlyWhatTheOtherSinksHave() throws Exception {
+    for (boolean isFirstSink : List.of(false, true)) {
+      List<Map<Integer, Long>> reports = new CopyOnWriteArrayList<>();
+      AtomicInteger checkCount = new AtomicInteger();
+      try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
+        new OffsetReporter(
+                List.of(createNode("input", reports::add)),
+                /* firstCheckpoint= */ 1,
+                scheduler,
+                () -> {},
+                _ -> checkCount.incrementAndGet() > 2,
+                isFirstSink)
+            .recordPublication(createCommit(1, 0, 0), true);
+        assertThat(reports).hasSize(isFirstSink ? 1 : 0);
+        assertThat(checkCount).hasValue(isFirstSink ? 3 : 1);
+      }
     }
   }
 
