@@ -4,7 +4,6 @@ import dev.weir.runtime.exchange.ExchangeMessage.Batch;
 import dev.weir.runtime.exchange.ExchangeMessage.Progress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
@@ -23,9 +22,15 @@ final class BarrierAligner {
   }
 
   private final Output output;
-  private final long[] watermarks;
-  private final long[] frontiers;
-  private final Pace[] paces;
+  private final int inputCount;
+  private final MinimumTree watermarks;
+  private final MinimumTree paceWatermarks;
+  private final MinimumTree paceClocks;
+
+  /** Omits the inputs at their barrier, which send nothing more before the merged barrier. */
+  private final MinimumTree openFrontiers;
+
+  private final long[] barrierFrontiers;
   private final BitSet inputsAtBarrier = new BitSet();
   private final List<Deque<ExchangeMessage>> heldMessages = new ArrayList<>();
   private long checkpoint;
@@ -35,11 +40,12 @@ final class BarrierAligner {
   BarrierAligner(int inputCount, long firstCheckpoint, Output output) {
     this.output = output;
     checkpoint = firstCheckpoint;
-    watermarks = new long[inputCount];
-    Arrays.fill(watermarks, Long.MIN_VALUE);
-    frontiers = new long[inputCount];
-    paces = new Pace[inputCount];
-    Arrays.fill(paces, Pace.NO_BACKLOG);
+    this.inputCount = inputCount;
+    watermarks = new MinimumTree(inputCount, Long.MIN_VALUE);
+    paceWatermarks = new MinimumTree(inputCount, Pace.NO_BACKLOG.watermark());
+    paceClocks = new MinimumTree(inputCount, Pace.NO_BACKLOG.clock());
+    openFrontiers = new MinimumTree(inputCount, 0);
+    barrierFrontiers = new long[inputCount];
     for (int input = 0; input < inputCount; input++) heldMessages.add(new ArrayDeque<>(2));
   }
 
@@ -75,9 +81,11 @@ final class BarrierAligner {
   }
 
   private void acceptProgress(int input, Progress progress) {
-    watermarks[input] = progress.watermark();
-    paces[input] = progress.pace();
-    frontiers[input] = progress.frontier();
+    watermarks.setValue(input, progress.watermark());
+    paceWatermarks.setValue(input, progress.pace().watermark());
+    paceClocks.setValue(input, progress.pace().clock());
+    openFrontiers.setValue(
+        input, progress.isBarrier() ? Progress.MAX_FRONTIER : progress.frontier());
     if (progress.isBarrier()) {
       if (progress.barrier() != checkpoint) {
         throw new IllegalStateException(
@@ -85,42 +93,36 @@ final class BarrierAligner {
                 .formatted(input, progress.barrier(), checkpoint));
       }
       inputsAtBarrier.set(input);
-      if (inputsAtBarrier.cardinality() < watermarks.length) {
+      barrierFrontiers[input] = progress.frontier();
+      if (inputsAtBarrier.cardinality() < inputCount) {
         if (progress.frontier() > 0) raiseFrontier(input);
         return;
       }
       checkpoint++;
       inputsAtBarrier.clear();
+      for (int index = 0; index < inputCount; index++)
+        openFrontiers.setValue(index, barrierFrontiers[index]);
     }
     merged =
         new Progress(
             progress.barrier(),
-            findMinimum(watermarks),
-            computeMinimumPace(),
+            watermarks.getMinimum(),
+            new Pace(paceWatermarks.getMinimum(), paceClocks.getMinimum()),
             progress.lastWorkerIndex(),
-            computeFrontier());
+            openFrontiers.getMinimum());
     output.acceptMessage(input, merged);
     if (progress.isBarrier()) releaseInputs();
   }
 
   private void raiseFrontier(int input) {
-    long frontier = computeFrontier();
+    long frontier = openFrontiers.getMinimum();
     if (frontier <= merged.frontier()) return;
     merged = new Progress(Progress.NO_BARRIER, merged.watermark(), merged.pace(), 0, frontier);
     output.acceptMessage(input, merged);
   }
 
-  /** An input at its barrier sends nothing more before the merged barrier, so it does not count. */
-  private long computeFrontier() {
-    long minimum = Progress.MAX_FRONTIER;
-    for (int input = 0; input < frontiers.length; input++) {
-      if (!inputsAtBarrier.get(input)) minimum = Math.min(minimum, frontiers[input]);
-    }
-    return minimum;
-  }
-
   private void releaseInputs() {
-    for (int input = 0; input < watermarks.length; input++) {
+    for (int input = 0; input < inputCount; input++) {
       Deque<ExchangeMessage> messages = heldMessages.get(input);
       while (!messages.isEmpty() && !inputsAtBarrier.get(input)) {
         ExchangeMessage message = messages.remove();
@@ -128,17 +130,5 @@ final class BarrierAligner {
         acceptMessage(input, message);
       }
     }
-  }
-
-  private Pace computeMinimumPace() {
-    Pace minimum = Pace.NO_BACKLOG;
-    for (Pace pace : paces) minimum = minimum.computeMinimum(pace);
-    return minimum;
-  }
-
-  private static long findMinimum(long[] values) {
-    long minimum = Long.MAX_VALUE;
-    for (long value : values) minimum = Math.min(minimum, value);
-    return minimum;
   }
 }

@@ -89,7 +89,8 @@ public final class Exchange {
     for (WorkerAddress worker : layout.placement().workers())
       peerIndexesById.put(worker.instanceId(), peerIndexesById.size());
     receivedFrameCounts = new long[peerIndexesById.size()];
-    policy = new FlushPolicy(routes.countLinks());
+    policy =
+        FlushPolicy.createPolicy(routes, layout.placement().listTasks(layout.workerIndex()).size());
     orderFeedback =
         new OrderFeedback(routes, layout.workerIndex(), outboxes, listener::handlePaceChange);
     for (int stage = 0; stage < layout.upstreamStages().size(); stage++) {

@@ -16,6 +16,19 @@ public record FlushPolicy(int linkCount) {
 
   private static final int DELAYS_PER_FLUSH_PERIOD = 25;
 
+  /** A message to this many local tasks costs about as much as a frame. */
+  private static final int TASKS_PER_LINK = 64;
+
+  /** Returns the policy of a worker that runs {@code localTaskCount} tasks of each stage. */
+  static FlushPolicy createPolicy(Routes routes, int localTaskCount) {
+    return new FlushPolicy(routes.countLinks() + localTaskCount / TASKS_PER_LINK);
+  }
+
+  /** Returns whether the messages between a worker's own tasks wait for the coalescing delay. */
+  static boolean coalescesLocalMessages(int localTaskCount) {
+    return localTaskCount >= TASKS_PER_LINK;
+  }
+
   /** Returns how long credits, their requests and watermarks are collected for one frame. */
   Duration getCoalescingDelay() {
     return COALESCING_DELAY_PER_LINK.multipliedBy(linkCount);

@@ -79,7 +79,7 @@ final class Shuffle {
     }
     addJunction(layout, localTasks, task -> task);
 
-    FlushPolicy policy = new FlushPolicy(routes.countLinks());
+    FlushPolicy policy = FlushPolicy.createPolicy(routes, localTasks.length);
     flushPeriodNanos = policy.getFlushPeriod().toNanos();
     nextFlushNanos = clock.getAsLong();
     drainRates = new DrainRate[localTasks.length];
@@ -190,7 +190,8 @@ final class Shuffle {
       for (int index = 0; index < junctions.size(); index++) {
         Junction junction = junctions.get(index);
         boolean isLocal = index == receivers.length || receivers[index].length == 1;
-        if (junction.isFlushDue() && (includesRemote || isLocal)) junction.flushMessages();
+        boolean isImmediate = isLocal && !FlushPolicy.coalescesLocalMessages(localTasks.length);
+        if (junction.isFlushDue() && (includesRemote || isImmediate)) junction.flushMessages();
       }
     } while (hasNewCredit);
     for (Junction junction : junctions) {

@@ -71,6 +71,7 @@ final class CheckpointUploader {
   /** The chunks for the last bundle, or null until all output is encoded. */
   private @Nullable List<Chunk> lastChunks;
 
+  private long unsentBytes;
   private int snapshotCount;
   private int builtTaskCount;
   private int encodedTaskCount;
@@ -161,6 +162,7 @@ final class CheckpointUploader {
   private void addStatePart(TaskPart part) {
     makeRoom(part.part().bytes().length);
     unsentParts.add(part);
+    unsentBytes += part.part().bytes().length;
     builtTaskCount++;
   }
 
@@ -206,7 +208,6 @@ final class CheckpointUploader {
 
   /** Stores the unsent parts if {@code byteCount} more would not fit into their bundle. */
   private void makeRoom(long byteCount) {
-    int unsentBytes = createBundle(unsentParts).countBytes();
     if (unsentBytes > 0 && unsentBytes + byteCount > SnapshotBundle.MAX_BYTES)
       uploadUnsentParts(List.of());
   }
@@ -214,6 +215,7 @@ final class CheckpointUploader {
   private void uploadUnsentParts(List<Chunk> chunks) {
     uploadBundle(chunks, List.copyOf(unsentParts));
     unsentParts.clear();
+    unsentBytes = 0;
   }
 
   private static SnapshotBundle createBundle(List<TaskPart> parts) {

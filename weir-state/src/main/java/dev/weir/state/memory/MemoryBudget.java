@@ -28,6 +28,10 @@ public final class MemoryBudget {
   private static final class JobChanges {
     long byteCount;
     long evictedMarkBytes;
+
+    /** No open account has a lower epoch. */
+    long minEpoch;
+
     volatile boolean isOverLimit;
     volatile boolean isOverSpillLimit;
   }
@@ -123,9 +127,11 @@ public final class MemoryBudget {
     public void reopenAccount(long newEpoch) {
       synchronized (MemoryBudget.this) {
         closeAccount();
-        closeEarlierAccounts(jobId, newEpoch);
+        JobChanges previous = changesByJobId.get(jobId);
+        if (previous != null && previous.minEpoch < newEpoch) closeEarlierAccounts(jobId, newEpoch);
         epoch = newEpoch;
         jobChanges = changesByJobId.computeIfAbsent(jobId, _ -> new JobChanges());
+        jobChanges.minEpoch = newEpoch;
         isClosed = false;
         usedBytes = usedBytes + ownUsedBytes;
         copyBytes = copyBytes + ownCopyBytes;

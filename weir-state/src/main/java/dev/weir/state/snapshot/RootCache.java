@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class RootCache {
   private record Entry(long checkpoint, SnapshotRoot root) {}
 
   private final Map<String, Map<Location, Entry>> entriesByJob = new HashMap<>();
+  private final Map<String, Long> latestCheckpointsByJob = new HashMap<>();
 
   /** Returns the result of {@link SnapshotRoot#loadRoot}, from memory if possible. */
   public SnapshotRoot loadRoot(StoreSpec spec, StateHandle handle) throws IOException {
@@ -38,13 +40,15 @@ public final class RootCache {
 
   /** Adds the root of a new snapshot, with all of its runs, and evicts older checkpoints. */
   synchronized void addRoot(String jobId, long checkpoint, StateHandle handle, SnapshotRoot root) {
-    putRoot(jobId, checkpoint, handle, root)
-        .values()
-        .removeIf(entry -> entry.checkpoint() <= checkpoint - CHECKPOINT_COUNT);
+    Map<Location, Entry> entries = putRoot(jobId, checkpoint, handle, root);
+    // Once for each checkpoint, and not for each of its tasks.
+    if (!Objects.equals(latestCheckpointsByJob.put(jobId, checkpoint), checkpoint))
+      entries.values().removeIf(entry -> entry.checkpoint() <= checkpoint - CHECKPOINT_COUNT);
   }
 
   /** Removes the roots of a job, and returns them. */
   public synchronized List<SnapshotRoot> removeRoots(String jobId) {
+    latestCheckpointsByJob.remove(jobId);
     Map<Location, Entry> entries = entriesByJob.remove(jobId);
     return entries == null ? List.of() : entries.values().stream().map(Entry::root).toList();
   }

@@ -158,7 +158,8 @@ final class SourceSequencer {
   /** Sets the frontier of the progress that the task is about to send. */
   void announceFrontier(long nowNanos) {
     skipTo(requestedFrontier);
-    position.frontier = clock;
+    // Each task has another clock, so their minimum would rise once for each task.
+    position.frontier = Math.max(position.frontier, requestedFrontier);
     announcementNanos = nowNanos;
   }
 }
