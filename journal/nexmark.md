@@ -62,7 +62,9 @@ Start-up can hide faster growth, so Weir ran again with more events: single runs
 | CPU seconds | 174 | 181 | 104 | 262 | 129 | 76 | 86 | 69 |
 | Growth from a tenth | 6.7 | 5.7 | 6.2 | **13.9** | 8.2 | 5.1 | 5.2 | 4.2 |
 
-Query 16 misses linear growth. It stores a row and a timer for each distinct value of each channel, and its process reached 7.7 GB. That they outgrow the state memory is a guess; the run was not profiled.
+Query 16 misses linear growth. It stores a row and a timer for each distinct value of each channel, and its process reached 7.7 GB. They outgrow the state memory of 4 GiB, so the growth is a change of tier.
+On four cores, in one run each, 2.5 million events took 20 CPU seconds and 10 million took 54. With a tenth of the memory, the 2.5 million took 58.
+That profile was flat: early checkpoints, eviction and lookups, and at its top [the sweep of timers](bug-snapshot-visits-all-timers.md).
 
 ## Through kills and rescales
 

@@ -4,9 +4,11 @@ import static dev.weir.state.TestTask.createValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.weir.api.codec.Codecs;
 import dev.weir.state.storage.ObjectNotFoundException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Random;
@@ -126,6 +128,35 @@ class TimerPrefetchTest {
     assertThat(task.store().selectDueTimer(0)).isTrue();
     assertThat(task.values().getFirst().getValue()).hasSize(largeBytes);
     assertThat(stores.objects.readCount).hasValue(0);
+  }
+
+  /** Each visit rebuilds the lists of the timers, so the allocated heap measures it. */
+  @Test
+  void visitsNoLoadedTimersAfterSmallSnapshots() throws IOException {
+    TestTask task = stores.restoreTask();
+    for (long key = 0; key < 2 * KEY_COUNT; key++) {
+      task.selectKey(key);
+      task.store().registerTimer(key);
+    }
+    stores.takeCheckpoint();
+    task = stores.restoreTask();
+    for (long key = 0; key < 5000; key++) {
+      task.selectKey(key);
+      task.store().registerTimer(-1 - key);
+      if (key == 0) assertThat(task.store().selectDueTimer(0)).isTrue();
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBytes = 0;
+    for (long key = 0; key < 20; key++) {
+      task.selectKey(key);
+      task.store().registerTimer(Long.MAX_VALUE);
+      stores.takeCheckpoint();
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      task.store().reclaimMemory();
+      allocatedBytes += threads.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    assertThat(allocatedBytes).isLessThan(2 << 20);
   }
 
   @Test

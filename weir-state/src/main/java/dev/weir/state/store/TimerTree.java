@@ -26,6 +26,9 @@ final class TimerTree {
   /** A barrier waits for all due timers, so each round of remote reads must serve many. */
   private static final int MIN_LOADED_BYTES = 2 << 10;
 
+  /** A sweep visits all rows, so it waits until it can remove one in this many. */
+  private static final int ROWS_PER_SWEEPABLE_ROW = 16;
+
   private final HotTree tree;
   private final RowTable table;
   private final MemoryBudget.Account account;
@@ -42,6 +45,9 @@ final class TimerTree {
   private @Nullable CompletableFuture<TimerBatch> prefetch;
 
   private int sweptSequence;
+
+  /** An upper bound of the rows that a sweep could remove once they are uploaded. */
+  private long sweepableCount;
 
   /** An upper bound of the logged tombstones' timestamps. */
   private long maxLoggedTimestamp = Long.MIN_VALUE;
@@ -81,13 +87,17 @@ final class TimerTree {
   /** Adds the timer of {@code key}, whose {@code row} is a tombstone or {@code NO_ROW}. */
   void addTimer(int row, EntryKey key) {
     int newRow = row == NO_ROW ? table.insertRow(key, 0) : table.resizeValue(row, 0);
-    if (isBeyondHorizon(key)) Rows.addFlag(table.getAddress(newRow), Rows.STORED);
+    if (isBeyondHorizon(key)) {
+      Rows.addFlag(table.getAddress(newRow), Rows.STORED);
+      sweepableCount++;
+    }
     table.setDirty(newRow);
   }
 
   void deleteTimer(int row, EntryKey key) {
     if (isBeyondHorizon(key)) {
       tree.writeTombstone(row, key);
+      sweepableCount++;
     } else if (hasTimer(row)) {
       removeRow(row, key);
     }
@@ -146,6 +156,7 @@ final class TimerTree {
     horizon.setTimeKey(timestamp, new EntryKey());
     tree.setResident(false);
     sweptSequence = -1;
+    sweepableCount = Integer.MAX_VALUE;
     prefetch = null;
     // Otherwise a later load would bring back the timers that were deleted since the last snapshot.
     RowArena tombstones = tree.takeLoggedTombstones();
@@ -162,16 +173,24 @@ final class TimerTree {
     tombstones.releaseReference();
   }
 
-  /** Once for each snapshot, removes the rows that it made unnecessary. Returns whether it ran. */
+  /**
+   * At most once for each snapshot, removes the rows that it made unnecessary. Returns whether it
+   * ran.
+   */
   boolean sweepRows() {
     if (horizon == null || tree.isUploading() || sweptSequence == coldReader.getDurableSequence())
       return false;
     sweptSequence = coldReader.getDurableSequence();
+    if (sweepableCount * ROWS_PER_SWEEPABLE_ROW < table.getRowCount()) return false;
+    sweepableCount = 0;
     table
         .getArena()
         .forEachRow(
             row -> {
-              if (Rows.hasAnyFlag(table.getAddress(row), Rows.DIRTY)) return;
+              if (Rows.hasAnyFlag(table.getAddress(row), Rows.DIRTY)) {
+                sweepableCount++;
+                return;
+              }
               RowTable.readKey(table.getAddress(row), scratchKey);
               boolean isLater = isBeyondHorizon(scratchKey);
               if (isLater) prefetch = null;

@@ -76,7 +76,7 @@ public final class GroupAggregation<G, V, R> {
 
   private IllegalArgumentException createNullFailure(String subject) {
     return new IllegalArgumentException(
-        "In the aggregation \"%s\", a row's %s is null. Return a default, or call filterRows before groupRows."
+        "In the aggregation \"%s\", a row's %s is null. Return a default. A new job may instead call filterRows before groupRows."
             .formatted(name, subject));
   }
 
