@@ -12,7 +12,11 @@ reports, or if the readers were caught up at five checkpoints of the attempt.
 **Cost.** None beyond the earlier rule's. If an idle partition holds the watermark back and its reader reports no end offsets, three equal failures still halt the job unless five checkpoints,
 or a minute of them, lie between two.
 
-**Still open.** The expected failure `files/transient-failures-halt-job` shows that halt: a callback fails once at every second checkpoint, and the job exits with code 6 at the third failure.
+**A second fix.** In `files/transient-failures-halt-job`, a callback failed once at every second checkpoint, and the job exited with code 6 at the third failure. A failure now carries the hash of its key.
+Two failures are the same only if they have one key, or no input was saved between them (`FailurePoint.isRepeatedBy`); the second condition keeps the halt at three for a callback that always throws.
+A permanent failure that moves to another key after each save halts at 100. `JobProgressTest.continuesAfterTransientCallbackFailuresOfDifferentKeys` shows the fix.
+
+**Still open.** The expected failure `files/transient-failures-of-one-key-halt-job` has the same failures at one key.
 It finishes if the reader reports the idle partition's end, as Kafka's does. Without an end, an idle partition looks like one whose failing record has not arrived yet,
 so an earlier pass could restart a job with a permanent failure forever. The [rule for backlogs](bug-transient-callback-halts-backlog.md) does not cover it, because its checkpoints reach no further partition.
 

@@ -1,6 +1,7 @@
 package dev.weir.runtime.concurrent;
 
 import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.platform.TaskExecutor;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -52,18 +53,26 @@ public final class JobScheduler implements Scheduler {
     }
   }
 
-  private Executor wrapExecutor(Executor executor) {
-    return action -> executor.execute(() -> runAction(action));
-  }
-
   @Override
-  public Executor getTaskExecutor() {
-    return wrapExecutor(delegate.getTaskExecutor());
+  public TaskExecutor getTaskExecutor() {
+    TaskExecutor executor = delegate.getTaskExecutor();
+    return new TaskExecutor() {
+      @Override
+      public void execute(Runnable action) {
+        executor.execute(() -> runAction(action));
+      }
+
+      @Override
+      public void cancelAction() {
+        executor.cancelAction();
+      }
+    };
   }
 
   @Override
   public Executor getBlockingExecutor() {
-    return wrapExecutor(delegate.getBlockingExecutor());
+    Executor executor = delegate.getBlockingExecutor();
+    return action -> executor.execute(() -> runAction(action));
   }
 
   @Override

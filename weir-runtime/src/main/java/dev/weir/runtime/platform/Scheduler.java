@@ -32,7 +32,7 @@ public interface Scheduler {
   Executor getControlExecutor();
 
   /** Returns an executor for one task. All of them share one thread for each core. */
-  Executor getTaskExecutor();
+  TaskExecutor getTaskExecutor();
 
   /** Returns the executor of actions that may block. */
   Executor getBlockingExecutor();

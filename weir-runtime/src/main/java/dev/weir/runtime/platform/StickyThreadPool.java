@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,15 @@ final class StickyThreadPool {
   private static final long IDLE_STEAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final long BUSY_STEAL_NANOS = Duration.ofMillis(30).toNanos();
 
-  private record Entry(TaskExecutor owner, Runnable action, long enqueueNanos) {}
+  private record Entry(StickyExecutor owner, Runnable action, long enqueueNanos)
+      implements Runnable {
+    @Override
+    public void run() {
+      action.run();
+      // Another thread may have taken the task's next action.
+      owner.runner.compareAndSet(Thread.currentThread(), null);
+    }
+  }
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Deque<Entry> entries = new ArrayDeque<>();
@@ -36,11 +45,12 @@ final class StickyThreadPool {
     threads.forEach(PoolThread::startThread);
   }
 
-  /** Returns the executor of one task. */
-  Executor createExecutor() {
+  /** Returns the executor of one task. {@code cancelTimer} delays the interrupt after a cancel. */
+  TaskExecutor createExecutor(Executor cancelTimer) {
     lock.lock();
     try {
-      return new TaskExecutor(threads.get(Math.floorMod(executorCount++, threads.size())));
+      return new StickyExecutor(
+          threads.get(Math.floorMod(executorCount++, threads.size())), cancelTimer);
     } finally {
       lock.unlock();
     }
@@ -101,11 +111,35 @@ final class StickyThreadPool {
     IDLE
   }
 
-  private final class TaskExecutor implements Executor {
+  private final class StickyExecutor implements TaskExecutor {
     PoolThread thread;
 
-    TaskExecutor(PoolThread thread) {
+    /** The thread that runs the task's action, or null. It is set under the lock. */
+    final AtomicReference<@Nullable Thread> runner = new AtomicReference<>();
+
+    private final Executor cancelTimer;
+
+    StickyExecutor(PoolThread thread, Executor cancelTimer) {
       this.thread = thread;
+      this.cancelTimer = cancelTimer;
+    }
+
+    @Override
+    public void cancelAction() {
+      if (runner.get() != null) cancelTimer.execute(this::interruptRunner);
+    }
+
+    /** The interrupted thread takes no further action, unless no other can be started. */
+    private void interruptRunner() {
+      lock.lock();
+      try {
+        Thread blockedThread = runner.get();
+        if (blockedThread == null || isClosed) return;
+        if (blockedThread.equals(thread.runner)) thread.tryStartThread();
+        blockedThread.interrupt();
+      } finally {
+        lock.unlock();
+      }
     }
 
     @Override
@@ -154,7 +188,7 @@ final class StickyThreadPool {
 
     void runEntries() {
       try {
-        for (Runnable action; isCurrentThread() && (action = takeAction()) != null; ) action.run();
+        for (Runnable action; (action = takeAction()) != null; ) action.run();
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
       }
@@ -169,10 +203,10 @@ final class StickyThreadPool {
     }
 
     private @Nullable Runnable takeAction() throws InterruptedException {
-      Thread.interrupted(); // A function may have left the flag set.
       lock.lock();
       try {
-        while (!entries.isEmpty() || !isClosed) {
+        Thread.interrupted(); // A function may have left the flag set.
+        while (isCurrentThread() && (!entries.isEmpty() || !isClosed)) {
           if (isRenewalDue) {
             isRenewalDue = false;
             state = ThreadState.BUSY;
@@ -186,7 +220,8 @@ final class StickyThreadPool {
             entry.owner().thread = this;
             state = ThreadState.BUSY;
             if (!entries.isEmpty()) ensureWatcher();
-            return entry.action();
+            entry.owner().runner.set(Thread.currentThread());
+            return entry;
           }
           if (entries.isEmpty()) {
             state = ThreadState.IDLE;

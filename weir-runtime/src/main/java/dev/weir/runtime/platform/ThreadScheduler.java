@@ -19,6 +19,9 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
   private static final int INTERNAL_ERROR_EXIT_CODE = 70;
 
+  /** How long the action of a cancelled task may keep its thread. */
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(2);
+
   private final RenewableThreadPool controlThreads =
       new RenewableThreadPool(
           () -> Executors.newFixedThreadPool(2, createThreadFactory("weir-control-")));
@@ -61,8 +64,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public Executor getTaskExecutor() {
-    return taskThreads.createExecutor();
+  public TaskExecutor getTaskExecutor() {
+    return taskThreads.createExecutor(action -> scheduleAction(CANCEL_TIMEOUT, action));
   }
 
   @Override

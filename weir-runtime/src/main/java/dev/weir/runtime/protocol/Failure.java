@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param haltCount the job halts when the same message occurs this often before a saved checkpoint
  *     has passed the failure; 0 means never
  * @param position the record that was being processed, or null
+ * @param keyHash of the key whose timer or callback was running, or null
  * @param damagedObject the object whose damage or loss makes the failure fatal, or null
  * @param mayBeLocal whether the failure is fatal because of a path that this worker cannot use,
  *     which may be mounted on the others
@@ -29,6 +30,7 @@ public record Failure(
     String message,
     int haltCount,
     @Nullable Position position,
+    @Nullable Long keyHash,
     @Nullable String damagedObject,
     boolean mayBeLocal) {
   /** An input record. The partition may be one of any source. */
@@ -44,12 +46,16 @@ public record Failure(
   }
 
   public Failure(String message, int haltCount) {
-    this(message, haltCount, null, null, false);
+    this(message, haltCount, null, null, null, false);
   }
 
   public Failure withPosition(int partition, long offset) {
     return new Failure(
-        message, haltCount, new Position(partition, offset), damagedObject, mayBeLocal);
+        message, haltCount, new Position(partition, offset), keyHash, damagedObject, mayBeLocal);
+  }
+
+  public Failure withKeyHash(@Nullable Long newKeyHash) {
+    return new Failure(message, haltCount, position, newKeyHash, damagedObject, mayBeLocal);
   }
 
   /**
@@ -107,7 +113,7 @@ public record Failure(
    */
   public Failure tolerateDamageOfEpoch(long epoch) {
     return damagedObject != null && ObjectNames.parseEpoch(damagedObject).orElse(-1) == epoch
-        ? new Failure(message, CODE_HALT_COUNT, position, null, false)
+        ? new Failure(message, CODE_HALT_COUNT, position, keyHash, null, false)
         : this;
   }
 
@@ -151,6 +157,7 @@ public record Failure(
                 new Failure(
                     String.valueOf(cause.getMessage()),
                     1,
+                    null,
                     null,
                     findDamagedObject(cause),
                     streamCauses(cause).anyMatch(FileSystemException.class::isInstance)));

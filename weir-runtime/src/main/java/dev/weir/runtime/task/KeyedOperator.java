@@ -14,6 +14,7 @@ import dev.weir.runtime.exchange.BatchReader;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.restore.TableUpgrade;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.PendingSnapshot;
 import java.lang.invoke.MethodHandle;
@@ -118,9 +119,24 @@ abstract class KeyedOperator<K, T, R> extends OperatorOutputs<R>
   }
 
   private byte[] encodeKey() {
+    return encodeKey(getKey());
+  }
+
+  private byte[] encodeKey(K key) {
     ByteArrayOutput output = new ByteArrayOutput(16);
-    keyCodec.writeValue(getKey(), output);
+    keyCodec.writeValue(key, output);
     return output.toByteArray();
+  }
+
+  /** Returns the hash of the key whose timer or callback has begun and not returned, or null. */
+  @Nullable Long findCallbackKeyHash() {
+    if (!isInTimer && !isInCheckpointCallback) return null;
+    try {
+      byte[] key = encodeKey(keyDecoder.get());
+      return KeyGroups.hashKey(key, 0, key.length);
+    } catch (Throwable _) {
+      return null; // The codec may be the cause of the failure that is being reported.
+    }
   }
 
   /** Processes or defers the next group of records, and returns their count. */

@@ -321,6 +321,11 @@ public final class KeyedTask<K, T, R> extends Task {
   }
 
   @Override
+  protected @Nullable Long findFailedKeyHash() {
+    return operator.findCallbackKeyHash();
+  }
+
+  @Override
   protected void flushProgress() {
     chain.sendProgress(Progress.NO_BARRIER, operator.getJobWatermark(), Pace.NO_BACKLOG);
   }

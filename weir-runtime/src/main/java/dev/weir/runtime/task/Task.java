@@ -7,6 +7,7 @@ import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.RecordPosition;
 import dev.weir.runtime.operator.OperatorException;
+import dev.weir.runtime.platform.TaskExecutor;
 import dev.weir.runtime.platform.Timeline;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
@@ -46,6 +47,7 @@ public abstract class Task {
   final Queue<ExchangeMessage> inbox = new ConcurrentLinkedQueue<>();
 
   private final TaskMeter meter;
+  private final TaskExecutor executor;
   private final SerialRunner runner;
   private volatile boolean isStarted;
   private volatile boolean isFlushDue;
@@ -63,7 +65,8 @@ public abstract class Task {
     meter = chain.getMeter();
     checkpoint = environment.layout().firstCheckpoint();
     completedCheckpoint = checkpoint - 1;
-    runner = new SerialRunner(environment.platform().scheduler().getTaskExecutor(), this::runSlice);
+    executor = environment.platform().scheduler().getTaskExecutor();
+    runner = new SerialRunner(executor, this::runSlice);
   }
 
   /**
@@ -79,6 +82,11 @@ public abstract class Task {
   /** Returns the channel to the task that this one waits for, or null. */
   protected @Nullable Channel findBlockedChannel() {
     return chain.findBlockedChannel();
+  }
+
+  /** Returns the hash of the key whose timer or callback has thrown, or null. */
+  protected @Nullable Long findFailedKeyHash() {
+    return null;
   }
 
   /** Is called before {@code message} joins the inbox, on any thread. */
@@ -124,6 +132,7 @@ public abstract class Task {
   public final void cancel() {
     isCancelled = true;
     chain.cancelCalls();
+    executor.cancelAction();
     wakeUp();
   }
 
@@ -226,6 +235,7 @@ public abstract class Task {
               "The operator %s failed %s".formatted(operatorName, location), cause);
       if (first.partition() != RecordPosition.NONE)
         failure = failure.withPosition(first.partition(), first.offset());
+      else failure = failure.withKeyHash(findFailedKeyHash());
       if (!failure.isFatal()) LOG.warn("{}", failure.message(), Failure.ensurePrintable(cause));
     }
     environment.listener().handleFailure(failure);

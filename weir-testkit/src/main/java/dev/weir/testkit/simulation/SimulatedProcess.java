@@ -1,6 +1,7 @@
 package dev.weir.testkit.simulation;
 
 import dev.weir.runtime.platform.Scheduler;
+import dev.weir.runtime.platform.TaskExecutor;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -142,7 +143,7 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public Executor getTaskExecutor() {
+  public TaskExecutor getTaskExecutor() {
     return action ->
         dispatchAction(isSlow(Slowness.PROCESSOR) ? SLOW_DELAY_NANOS : maxTaskDelayNanos, action);
   }

@@ -59,11 +59,12 @@ final class DueTimerTest {
                 Duration.ofMinutes(8).toNanos(),
                 2);
             loop.sleepFor(Duration.ofSeconds(15).toNanos());
-            new ClusterClient(cluster)
-                .sendRequest(
-                    control -> control.submitJob(submission).thenApply(_ -> true),
-                    Duration.ofMinutes(1))
-                .orElseThrow();
+            assertThat(
+                    new ClusterClient(cluster)
+                        .sendRequest(
+                            control -> control.submitJob(submission).thenApply(_ -> true),
+                            Duration.ofMinutes(1)))
+                .isPresent();
             waitUntil(() -> firedCount > 0);
             cluster.getService("objects").setReadDelay("worker0", READ_DELAY);
             long startNanos = loop.getNanos();

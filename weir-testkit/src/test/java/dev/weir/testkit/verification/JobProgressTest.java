@@ -78,6 +78,37 @@ final class JobProgressTest {
         });
   }
 
+  /** The idle partition never reports its end, so no checkpoint passes a failure. */
+  @Test
+  void continuesAfterTransientCallbackFailuresOfDifferentKeys() {
+    Set<Long> failingKeys = new HashSet<>(List.of(20L, 50L, 80L, 110L, 140L));
+    run.callbackObserver =
+        key -> {
+          if (failingKeys.remove(key)) throw new IllegalStateException("Service unavailable");
+        };
+    run.source =
+        CopyingCluster.interceptMethod(
+            Source.class,
+            run.source,
+            "openReader",
+            (_, open) ->
+                CopyingCluster.interceptMethod(
+                    SourceReader.class,
+                    (SourceReader<?>) open.call(),
+                    "readRecords",
+                    (arguments, read) ->
+                        arguments[0].equals(1) ? ReadStatus.FETCHING : read.call()));
+    run.runScript(
+        () -> {
+          run.addNumbers(200, Duration.ofSeconds(40));
+          run.input.addPartition(List.of(), 1, 1);
+          run.submitJob(1);
+
+          run.waitForRows(200);
+          assertThat(run.getStatus().epoch()).isEqualTo(6);
+        });
+  }
+
   @ParameterizedTest
   @CsvSource({"getPosition, 1", "getPosition, 3000", "findOutage, 1", "findOutage, 100"})
   void haltsAtThrowingReaderMethod(String methodName, int recordCount) {

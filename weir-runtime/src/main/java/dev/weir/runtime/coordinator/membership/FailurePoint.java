@@ -44,6 +44,17 @@ record FailurePoint(Failure failure, List<SourceSnapshot> savedSources) {
         && (staysCaughtUp || countStalledPartitions(sources, ends) == 0);
   }
 
+  /**
+   * Returns whether {@code later} is this failure again. That of another key's timer or callback is
+   * not, if the job has saved more input in between.
+   */
+  boolean isRepeatedBy(FailurePoint later) {
+    return failure.message().equals(later.failure.message())
+        && (Objects.equals(failure.keyHash(), later.failure.keyHash())
+            || measureInput(failure, savedSources).offsetSum()
+                == measureInput(failure, later.savedSources).offsetSum());
+  }
+
   /** Counts the partitions of streams that have not advanced and are not known to be idle. */
   long countStalledPartitions(List<SourceSnapshot> sources, InputEnds ends) {
     return sources.stream().mapToLong(source -> countStalledPartitions(source, ends)).sum();

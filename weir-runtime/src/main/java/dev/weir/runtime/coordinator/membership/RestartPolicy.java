@@ -8,7 +8,6 @@ import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -62,16 +61,16 @@ public final class RestartPolicy {
    */
   public Optional<String> recordFailure(Failure failure, List<SourceSnapshot> savedSources) {
     if (failure.isFatal()) return Optional.of(failure.message());
-    latestFailure = new FailurePoint(failure, savedSources);
+    FailurePoint latest = new FailurePoint(failure, savedSources);
+    latestFailure = latest;
     if (failure.haltCount() == 0) return Optional.empty();
     if (failures.size() == MAX_HISTORY_SIZE) failures.removeFirst();
-    failures.addLast(latestFailure);
-    List<String> failureMessages =
-        failures.stream().map(point -> point.failure().message()).toList();
+    failures.addLast(latest);
+    long repeatCount = failures.stream().filter(point -> point.isRepeatedBy(latest)).count();
     // A message that differs each time, such as one with an object's address, fills the history.
     boolean isRecurring =
-        Collections.frequency(failureMessages, failure.message()) >= failure.haltCount()
-            || failureMessages.size() + inconclusiveFailures.size() >= MAX_HISTORY_SIZE;
+        repeatCount >= failure.haltCount()
+            || failures.size() + inconclusiveFailures.size() >= MAX_HISTORY_SIZE;
     return isRecurring
         ? Optional.of(
             "Job halted after a fault that recurs. Correct its cause, such as the job's code, then resume the job. "

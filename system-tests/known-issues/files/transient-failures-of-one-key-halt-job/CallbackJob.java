@@ -10,6 +10,7 @@ import dev.weir.api.source.ReadStatus;
 import dev.weir.api.source.RecordConsumer;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
+import dev.weir.api.state.ValueState;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,21 +33,22 @@ public final class CallbackJob implements Job {
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
     pipeline
         .readSource("input", new EntrySource(arguments.getString("reports-ends", "false").equals("true")))
-        .partitionByKey(Entry::index, Long.class, Entry.class)
-        .applyFunction("copy", _ -> new CopyFunction(failureDirectory))
+        .partitionByKey(_ -> 0L, Long.class, Entry.class)
+        .applyFunction("copy", registry -> new CopyFunction(failureDirectory, registry.declareValueState("index", Long.class)))
         .writeAppends("entries", Entry.class);
     return pipeline;
   }
 
-  private record CopyFunction(String failureDirectory) implements KeyedFunction<Long, Entry, Entry> {
+  private record CopyFunction(String failureDirectory, ValueState<Long> lastIndex) implements KeyedFunction<Long, Entry, Entry> {
     @Override
     public void processRecord(Entry entry, KeyedContext<Long, Entry> context) {
+      lastIndex.setValue(entry.index());
       context.requestCheckpointCallback();
     }
 
     @Override
     public void processCheckpoint(KeyedContext<Long, Entry> context) {
-      long index = context.getKey();
+      long index = lastIndex.getValue();
       if (index > 0 && index % 2 == 0 && createMarker(index)) throw new IllegalStateException("Service unavailable");
       context.emitRecord(new Entry(index));
     }
