@@ -14,7 +14,7 @@ final class UploadEntity extends ByteArrayEntity {
   private final Runnable progressListener;
 
   UploadEntity(ByteBuffer body, Runnable progressListener) {
-    super(body.array(), body.position(), body.remaining());
+    super(body.array(), body.arrayOffset() + body.position(), body.remaining());
     this.body = body;
     this.progressListener = progressListener;
   }
@@ -23,7 +23,7 @@ final class UploadEntity extends ByteArrayEntity {
   public void writeTo(OutputStream stream) throws IOException {
     for (int offset = body.position(); offset < body.limit(); ) {
       int length = Math.min(SLICE_BYTES, body.limit() - offset);
-      stream.write(body.array(), offset, length);
+      stream.write(body.array(), body.arrayOffset() + offset, length);
       offset += length;
       progressListener.run();
     }

@@ -44,7 +44,7 @@ final class CommitEvents {
         newBytes += OVERHEAD_BYTES + advance.partition().length();
     }
     for (Erasure erasure : next.erasures()) {
-      long characterCount = erasure.function().length() + erasure.key().length();
+      long characterCount = (long) erasure.function().length() + erasure.key().length();
       newBytes += OVERHEAD_BYTES + MAX_BYTES_PER_CHARACTER * characterCount;
     }
     return newBytes;
