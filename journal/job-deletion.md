@@ -19,6 +19,6 @@ fork retains, and repeats that when a share is released. When nothing is left, t
 | Refuse while a fork reads the job | A time map references its savepoint for its whole retention |
 
 The job's history is stored by name. At first a new job only replaced it at its second tick, and a test's failover within that time showed the deleted job's recoveries. The history now has the job's id.
-An upload that a cancelled attempt completes after the last pass stays in the store.
+An upload that a cancelled attempt completes after the last pass is [deleted by its worker](bug-deleted-job-keeps-late-upload.md).
 
 The search for forks that the metadata lacks first took a deleted ancestor for one, because its record has no configuration and its manifests share objects with the savepoint. Three deleted jobs then retained each other for ever.

@@ -30,6 +30,7 @@ public final class ObjectTracker implements ObjectStore {
   private final AtomicLong storedObjectCount = new AtomicLong();
   private Set<String> previousReferences = Set.of();
   private int failedNameCount;
+  private volatile boolean hasEnded;
 
   /** The later tries that the store has confirmed since the previous {@link #takeChanges}. */
   private final List<String> newRetryNames = new ArrayList<>();
@@ -72,9 +73,11 @@ public final class ObjectTracker implements ObjectStore {
 
   /**
    * Deletes the objects that {@link #takeChanges} has not reported, once it is no longer called. No
-   * checkpoint can reference them, not even one of a copy of the job's record. Blocks.
+   * checkpoint can reference them, not even one of a copy of the job's record. Each write that ends
+   * later deletes its own objects, because the job may be deleted by then. Blocks.
    */
   public void deleteUnreportedObjects() throws IOException {
+    hasEnded = true;
     List<String> names = takeChanges(Set.of()).writtenNames();
     if (!names.isEmpty()) store.deleteObjects(names);
   }
@@ -106,6 +109,7 @@ public final class ObjectTracker implements ObjectStore {
       storedName = name;
     } finally {
       recordTries(List.of(name), storedName);
+      deleteLateObjects();
     }
   }
 
@@ -127,6 +131,7 @@ public final class ObjectTracker implements ObjectStore {
       return name;
     } finally {
       recordTries(triedNames, name);
+      deleteLateObjects();
     }
   }
 
@@ -170,6 +175,14 @@ public final class ObjectTracker implements ObjectStore {
   public void deleteObjects(Collection<String> names) throws IOException {
     countRequests("delete", names.size());
     store.deleteObjects(names);
+  }
+
+  private void deleteLateObjects() {
+    try {
+      if (hasEnded) deleteUnreportedObjects();
+    } catch (IOException _) {
+      // The caller gets the outcome of its write. A sweep finds the objects.
+    }
   }
 
   private synchronized void recordConfirmedRetry(String name) {

@@ -3,14 +3,18 @@ package dev.weir.runtime.collection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.weir.runtime.storage.DirectoryObjectStore;
+import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ObjectTrackerTest {
   private boolean isDown = true;
@@ -30,6 +34,25 @@ final class ObjectTrackerTest {
         .hasSize(ObjectTracker.MAX_FAILED_NAME_COUNT + 1)
         .endsWith(storedName);
     assertThat(tracker.takeRequestCounts()).containsEntry("put", failureCount + 1);
+  }
+
+  @Test
+  void deletesObjectWhoseUploadEndsAfterItsAttempt(@TempDir Path directory) throws IOException {
+    try (ObjectStore store = new DirectoryObjectStore(directory)) {
+      ObjectTracker tracker = new ObjectTracker(store);
+      String reportedName = ObjectNames.createName(1, 1, "table");
+      tracker.putObject(reportedName, new byte[1]);
+      var _ = tracker.takeChanges(Set.of(reportedName));
+      tracker.deleteUnreportedObjects();
+
+      var _ =
+          tracker.uploadObject(new UploadNames(ObjectNames.createName(2, 1, "table")), new byte[1]);
+      tracker.putObject(ObjectNames.createName(2, 1, "bundle"), new byte[1]);
+
+      assertThat(store.listObjects(ObjectNames.DATA_PREFIX))
+          .extracting(ObjectInfo::name)
+          .containsExactly(reportedName);
+    }
   }
 
   /** The store serves only {@code uploadObject}, with one try for each call. */
