@@ -20,6 +20,8 @@ Two more waits needed a save that a full store refuses:
 - After a [cold start](cold-starts.md), the other sinks waited for a new checkpoint in the first. They now publish after 30 s without a save, if the attempt reports an outage. That extends the exception for a full backlog.
 - A new leader knows the backlog's objects only from a sweep, and swept only after a publication. Sweeps [no longer need one](bug-leftovers-fill-store.md).
 
+The status named only the sink that was down. It now names the workers' outage too.
+
 **Cost.** Only while the store refuses writes: the upserts are read twice, one thread writes them, and the passes grow with the distinct keys divided by a 64th of the heap. Any failed write takes this path.
 
 **Tests.** `BacklogTest` with `QUOTA`, through a restart of the workers, the leader and all processes. The simulator's rejected writes take the same path in random seeds.

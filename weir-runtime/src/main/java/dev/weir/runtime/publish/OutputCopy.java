@@ -21,8 +21,16 @@ import java.util.Optional;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record OutputCopy(String firstName, byte[] bytes, Map<Integer, Integer> indexesByOffset) {
+  /** The heap of one entry of {@link #indexesByOffset}, which may exceed that of its part. */
+  private static final int INDEX_ENTRY_BYTES = 72;
+
   /** A copy that another worker has sent. */
   public record Message(AttemptId attempt, OutputCopy copy) {}
+
+  /** Returns the heap that grows with the parts. */
+  long countHeapBytes() {
+    return bytes.length + (long) INDEX_ENTRY_BYTES * Math.max(0, indexesByOffset.size() - 1);
+  }
 
   /** Returns the bytes of {@code part}, if this copy has them and their checksum matches. */
   Optional<ByteBuffer> findPart(StagedPart part) {

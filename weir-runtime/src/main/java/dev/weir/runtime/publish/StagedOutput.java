@@ -83,6 +83,7 @@ public final class StagedOutput {
   private final Map<Long, SpilledOutput> spillsByCheckpoint = new HashMap<>();
   private long copyBytes;
   private long heldBytes;
+  private long releasedCheckpoint = -1;
 
   public StagedOutput(
       ObjectStore objects, Retrier retrier, BufferBudget budget, PackListener packListener) {
@@ -105,20 +106,24 @@ public final class StagedOutput {
   /** Drops the oldest copies until the limit has room for the others. The store has them too. */
   public synchronized void releaseCopiesAboveLimit() {
     while (!copiesByName.isEmpty() && heldBytes + copyBytes > budget.getLimitBytes()) {
-      copyBytes -= copiesByName.pollFirstEntry().getValue().bytes().length;
+      copyBytes -= copiesByName.pollFirstEntry().getValue().countHeapBytes();
     }
   }
 
   public synchronized void addCopy(OutputCopy copy) {
-    if (copiesByName.putIfAbsent(copy.firstName(), copy) == null) copyBytes += copy.bytes().length;
+    if (copiesByName.putIfAbsent(copy.firstName(), copy) == null)
+      copyBytes += copy.countHeapBytes();
     releaseCopiesAboveLimit();
   }
 
   public synchronized void releasePublished(long publishedCheckpoint) {
+    // Each checkpoint of an outage would otherwise visit the copies of the whole backlog.
+    if (publishedCheckpoint == releasedCheckpoint) return;
+    releasedCheckpoint = publishedCheckpoint;
     copiesByName
         .keySet()
         .removeIf(name -> ObjectNames.parseCheckpoint(name).orElseThrow() <= publishedCheckpoint);
-    copyBytes = copiesByName.values().stream().mapToLong(copy -> copy.bytes().length).sum();
+    copyBytes = copiesByName.values().stream().mapToLong(OutputCopy::countHeapBytes).sum();
   }
 
   /** Returns the size at which an object's output is complete. */

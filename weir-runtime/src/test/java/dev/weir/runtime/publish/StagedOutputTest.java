@@ -20,7 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -125,7 +128,30 @@ class StagedOutputTest {
     }
   }
 
-  static ChunkIterator openChunks(
+  @Test
+  void countsTheIndexOfACopyWithManySmallParts(@TempDir Path directory) throws IOException {
+    try (ThreadScheduler scheduler = new ThreadScheduler(1);
+        DirectoryObjectStore objects = new DirectoryObjectStore(directory)) {
+      StagedOutput output =
+          new StagedOutput(
+              objects, new Retrier(scheduler), new BufferBudget(50_000), (_, _, _) -> {});
+      Map<Integer, Integer> indexesByOffset =
+          IntStream.range(0, 500)
+              .boxed()
+              .collect(Collectors.toMap(index -> 10 * index, index -> 10 * index));
+      List<StagedPart> parts = new ArrayList<>();
+
+      for (int checkpoint = 1; checkpoint <= 2; checkpoint++) {
+        String name = ObjectNames.createName(checkpoint, 1, "rows");
+        output.addCopy(new OutputCopy(name, new byte[5000], indexesByOffset));
+        parts.add(new StagedPart(new Shard("rows", 0), name, 0, 10, 0, 1));
+      }
+
+      assertThat(parts).map(output::hasCopy).containsExactly(false, true);
+    }
+  }
+
+  private static ChunkIterator openChunks(
       StagedOutput output, List<StagedPart> parts, ThreadScheduler scheduler) {
     return output.openReader(parts, 1, scheduler).openChunks(parts);
   }

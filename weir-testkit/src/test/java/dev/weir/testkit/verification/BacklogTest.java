@@ -72,6 +72,8 @@ final class BacklogTest {
           if (limit == Limit.QUOTA) fillStore(run);
 
           run.loop.sleepFor(INTERVAL.multipliedBy(5).toNanos());
+          if (limit == Limit.QUOTA)
+            assertThat(run.getJobStatus().message()).contains("lack of space");
           restartNodes(run, restart);
 
           run.workers.forEach(lake.getService()::endOutage);

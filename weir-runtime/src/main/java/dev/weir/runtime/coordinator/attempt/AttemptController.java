@@ -619,14 +619,17 @@ public final class AttemptController {
 
   /** Returns which store, input or sink the attempt waits for. */
   public Optional<String> findOutage() {
+    Optional<String> workerOutage =
+        listMetrics().stream().flatMap(metrics -> Stream.ofNullable(metrics.outage())).findFirst();
     return retrier
         .findOutage()
-        .or(() -> findPublications().flatMap(Publications::findOutage))
         .or(
             () ->
-                listMetrics().stream()
-                    .flatMap(metrics -> Stream.ofNullable(metrics.outage()))
-                    .findFirst())
+                findPublications()
+                    .flatMap(Publications::findOutage)
+                    // The backlog of a sink that is down may have filled the snapshot store.
+                    .map(outage -> workerOutage.map(first -> first + "; " + outage).orElse(outage)))
+        .or(() -> workerOutage)
         .or(() -> findStall(_ -> true));
   }
 

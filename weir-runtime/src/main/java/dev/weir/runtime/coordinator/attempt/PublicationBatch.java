@@ -174,6 +174,28 @@ final class PublicationBatch {
         isShared ? shard -> assignment.getWriter(shape.getSinkShard(shard)) : _ -> primaryIndex);
   }
 
+  /**
+   * Divides a writer's parts into whole shards of the sink for one message each, because a single
+   * checkpoint may have any number of parts.
+   */
+  List<List<StagedPart>> splitWrites(List<StagedPart> writerParts) {
+    if (writerParts.size() <= MAX_PART_COUNT) return List.of(writerParts);
+    List<List<StagedPart>> messages = new ArrayList<>();
+    for (List<StagedPart> shardParts :
+        writerParts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    part -> shape.getSinkShard(part.shard()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values()) {
+      if (messages.isEmpty() || messages.getLast().size() + shardParts.size() > MAX_PART_COUNT)
+        messages.add(new ArrayList<>());
+      messages.getLast().addAll(shardParts);
+    }
+    return messages;
+  }
+
   /** Returns those of a writer's parts that it copies, in the sink's shards. */
   List<StagedPart> listCopiedParts(List<StagedPart> writerParts) {
     return writerParts.stream()

@@ -20,12 +20,15 @@ import dev.weir.runtime.protocol.Report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SortedMap;
-import java.util.function.BiFunction;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +77,10 @@ final class PublicationController {
   private final AttemptListener listener;
   private final RecoveryTrace trace;
   private final BitSet busyWriters = new BitSet();
+
+  /** By worker. Each follows the report on its predecessor. */
+  private final Map<Integer, Iterator<Command>> unsentCommands = new HashMap<>();
+
   private final PublicationEstimate estimate = new PublicationEstimate();
   private final List<Report.ShardsCombined> combinations = new ArrayList<>();
   private Phase phase = Phase.IDLE;
@@ -265,23 +272,34 @@ final class PublicationController {
     tryNumber++;
     phase = Phase.COMBINING;
     combinations.clear();
-    sendParts(
-        next.assignCombinations(placement),
-        (_, parts) ->
-            new Command.CombineShards(
-                attempt, sink.name(), tryNumber, next.getCheckpoint(), parts));
+    Map<Integer, List<Command>> commands = new TreeMap<>();
+    next.assignCombinations(placement)
+        .forEach(
+            (workerIndex, parts) ->
+                commands.put(
+                    workerIndex,
+                    List.of(
+                        new Command.CombineShards(
+                            attempt, sink.name(), tryNumber, next.getCheckpoint(), parts))));
+    sendCommands(commands);
     if (busyWriters.isEmpty()) beginTransaction();
   }
 
-  private void sendParts(
-      SortedMap<Integer, List<StagedPart>> partsByWorker,
-      BiFunction<Integer, List<StagedPart>, Command> commandFactory) {
+  private void sendCommands(Map<Integer, List<Command>> commandsByWorker) {
     busyWriters.clear();
-    partsByWorker.forEach(
-        (workerIndex, parts) -> {
-          busyWriters.set(workerIndex);
-          workers.get(workerIndex).sendCommand(commandFactory.apply(workerIndex, parts));
+    unsentCommands.clear();
+    commandsByWorker.forEach(
+        (workerIndex, commands) -> {
+          unsentCommands.put(workerIndex, commands.iterator());
+          sendNextCommand(workerIndex);
         });
+  }
+
+  private void sendNextCommand(int workerIndex) {
+    Iterator<Command> commands =
+        unsentCommands.getOrDefault(workerIndex, Collections.emptyIterator());
+    busyWriters.set(workerIndex, commands.hasNext());
+    if (commands.hasNext()) workers.get(workerIndex).sendCommand(commands.next());
   }
 
   private PublicationBatch getBatch() {
@@ -328,7 +346,7 @@ final class PublicationController {
       case Report.ShardsWritten written -> {
         slowServer = written.slowServer();
         lastWriterIndex = workerIndex;
-        busyWriters.clear(workerIndex);
+        sendNextCommand(workerIndex);
         commitIfWritten();
       }
       case Report.Published _ -> recordPublished();
@@ -357,18 +375,30 @@ final class PublicationController {
     writeNanos = job.leader().getNanos();
     lastWriterIndex = primaryIndex;
     slowServer = null;
-    sendParts(
-        current.assignWrites(placement, sharedHandle != null, primaryIndex),
-        (workerIndex, parts) ->
-            new Command.WriteShards(
-                attempt,
-                sink.name(),
-                tryNumber,
-                workerIndex == primaryIndex ? null : sharedHandle,
-                current.needsEncoding() ? current.getCheckpoint() : null,
-                current.listCopiedParts(parts),
-                current.listUncombinedParts(parts)));
+    Map<Integer, List<Command>> commands = new TreeMap<>();
+    current
+        .assignWrites(placement, sharedHandle != null, primaryIndex)
+        .forEach(
+            (workerIndex, writerParts) ->
+                commands.put(
+                    workerIndex,
+                    current.splitWrites(writerParts).stream()
+                        .map(parts -> createWrite(workerIndex, parts))
+                        .toList()));
+    sendCommands(commands);
     commitIfWritten();
+  }
+
+  private Command createWrite(int workerIndex, List<StagedPart> parts) {
+    PublicationBatch current = getBatch();
+    return new Command.WriteShards(
+        attempt,
+        sink.name(),
+        tryNumber,
+        workerIndex == primaryIndex ? null : sharedHandle,
+        current.needsEncoding() ? current.getCheckpoint() : null,
+        current.listCopiedParts(parts),
+        current.listUncombinedParts(parts));
   }
 
   private void commitIfWritten() {
@@ -414,6 +444,7 @@ final class PublicationController {
     lastUncertainCheckpoint = 0; // No attempt begins a range before its predecessor is recorded.
     long checkpoint = getBatch().getCheckpoint();
     batch = null;
+    unsentCommands.clear();
     job.history().recordPublication(checkpoint);
     trace.recordPublication(checkpoint);
     job.store()
