@@ -9,10 +9,13 @@
 | An upgrade while the only sink is down (a reading of the code) | The timeout applied only to jobs with several sinks | It is refused after 30 s |
 | `control/upgrade-beyond-workers-stops-output` | Only the previous `--min-workers` was checked | The savepoint waits until the new version has its workers, and is refused after 30 s |
 
+A backup whose target or input hung (a reading of the code) never answered, nor did later ones to that target. They are now refused after 5 minutes without progress.
+The hung call cannot be aborted, so that backup may still complete, and a mount that never returns needs a restart of the process.
+
 **Cost.** An upgrade that changes one of several sinks takes one more checkpoint. An upgrade of a job with one sink no longer outlasts an outage of over 30 s.
 
 **Unchanged.** A stop waits for all sinks, as documented. A rescale of a job whose only sink is down is applied, and returns when the sink does.
 
 **Replaced test.** `HeapReservationTest.acceptsUpgradeThatLacksWorkersButNoHeap` required the acceptance that stopped the output. Its successor requires the refusal, and still that heap is not blamed.
 
-**Tests.** `HungResourceTest.refusesSavepointAndUpgradeWhileTheOnlySinkIsDown`, `SeveralSinksTest.refusesRemovalOfSilentSinkWithoutPausingOthers`, `WaitingJobUpgradeTest.refusesUpgradeThatNeedsMoreWorkersThanTheClusterHas`.
+**Tests.** `HungResourceTest.refusesSavepointAndUpgradeWhileTheOnlySinkIsDown`, `SeveralSinksTest.refusesRemovalOfSilentSinkWithoutPausingOthers`, `BackupTest.refusesRequestsForTheTargetOfAHungBackupUntilItEnds`, `WaitingJobUpgradeTest.refusesUpgradeThatNeedsMoreWorkersThanTheClusterHas`.

@@ -1,21 +1,18 @@
 package dev.weir.runtime.backup;
 
-import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.JobRecord;
-import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.checkpoint.StartPoint;
-import dev.weir.runtime.control.ClockJumpDecisions;
 import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.SavepointOrigin;
+import dev.weir.runtime.restore.DecisionCheck;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -127,25 +124,6 @@ public final class BackupSet {
                 new JobRecord.Ancestor(manifest.jobId(), manifest.checkpoint().checkpoint())));
   }
 
-  /** Returns the keys of the decisions that reject a record which {@code source} has not read. */
-  public static List<String> listPendingRejections(
-      JobSettings settings, int sourceIndex, SourceSnapshot source) {
-    ClockJumpDecisions decisions = new ClockJumpDecisions(settings.clockJumpDecisions());
-    List<String> keys = new ArrayList<>();
-    for (PartitionPosition position : source.listPositions()) {
-      String partition =
-          PartitionState.formatName(sourceIndex, source.name(), position.partition());
-      decisions
-          .getRecordDecisions(partition)
-          .tailMap(position.offset())
-          .forEach(
-              (offset, isAccepted) -> {
-                if (!isAccepted) keys.add(partition + ":" + offset);
-              });
-    }
-    return keys;
-  }
-
   /** Returns the submission that restores a backup with its job's jar, flags and settings. */
   public JobSubmission createSubmission(@Nullable Long checkpoint) throws IOException {
     BackupManifest manifest = readManifest(checkpoint);
@@ -158,7 +136,7 @@ public final class BackupSet {
             .readDocument(objects, manifest.checkpoint().manifestObject())
             .sources();
     for (int index = 0; index < sources.size(); index++)
-      listPendingRejections(settings, index, sources.get(index))
+      DecisionCheck.listPendingRejections(settings.clockJumpDecisions(), index, sources.get(index))
           .forEach(key -> decisions.put(key, false));
     return new JobSubmission(
         name,

@@ -5,6 +5,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.runtime.checkpoint.PartitionState;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.control.ClockJumpDecisions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +45,43 @@ public record DecisionCheck(ClockJumpDecisions previous, ClockJumpDecisions subm
         }
       }
     }
+  }
+
+  /** Returns the keys of the decisions that reject a record which {@code source} has not read. */
+  public static List<String> listPendingRejections(
+      Map<String, Boolean> decisionsByKey, int sourceIndex, SourceSnapshot source) {
+    ClockJumpDecisions decisions = new ClockJumpDecisions(decisionsByKey);
+    List<String> keys = new ArrayList<>();
+    for (PartitionPosition position : source.listPositions()) {
+      String partition =
+          PartitionState.formatName(sourceIndex, source.name(), position.partition());
+      decisions
+          .getRecordDecisions(partition)
+          .tailMap(position.offset())
+          .forEach(
+              (offset, isAccepted) -> {
+                if (!isAccepted) keys.add(partition + ":" + offset);
+              });
+    }
+    return keys;
+  }
+
+  /**
+   * Refuses a new job that has no decision on an unread record which its origin rejects. Without
+   * any other decision, a job at worst halts and asks for it.
+   */
+  public static void checkOmittedRejections(
+      Map<String, Boolean> earlier,
+      Map<String, Boolean> decisions,
+      int sourceIndex,
+      SourceSnapshot source) {
+    List<String> omittedKeys = new ArrayList<>(listPendingRejections(earlier, sourceIndex, source));
+    omittedKeys.removeAll(
+        decisions.keySet().stream().map(ClockJumpDecisions::normalizeKey).toList());
+    if (omittedKeys.isEmpty()) return;
+    throw new ConfigurationException(
+        "The saved job rejects the record at %1$s, which it has not read yet. Add --on-clock-jump %1$s=reject, or %1$s=accept to process the record."
+            .formatted(omittedKeys.getFirst()));
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.restore.DecisionCheck;
 import dev.weir.state.storage.ContentObjects;
 import dev.weir.state.storage.ObjectStore;
 import java.io.IOException;
@@ -113,10 +114,11 @@ record BackupInputs(Platform platform, JobCatalog catalog) {
       Command.Prepare command, BackupManifest backup, int sourceIndex, SourceSnapshot source) {
     List<String> keys =
         new ArrayList<>(
-            BackupSet.listPendingRejections(
-                command.configuration().settings(), sourceIndex, source));
+            DecisionCheck.listPendingRejections(
+                command.configuration().settings().clockJumpDecisions(), sourceIndex, source));
     keys.retainAll(
-        BackupSet.listPendingRejections(backup.configuration().settings(), sourceIndex, source));
+        DecisionCheck.listPendingRejections(
+            backup.configuration().settings().clockJumpDecisions(), sourceIndex, source));
     if (keys.isEmpty()) return;
     throw new ConfigurationException(
         "The backup's job would have rejected the record at %1$s, and source %2$s now reads a mirror. Add --on-clock-jump %1$s=unset, and reject that record by its offset in the mirror."

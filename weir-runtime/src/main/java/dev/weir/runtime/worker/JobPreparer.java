@@ -361,6 +361,7 @@ final class JobPreparer {
                 DecisionCheck.checkNewRejections(
                     earlier, spec.clockJumpDecisions(), plan.sources(), clocks::hasUsedDecision));
     checkRetainedDecisions(plan.sources());
+    checkOriginDecisions(plan.sources());
     return plan;
   }
 
@@ -483,6 +484,20 @@ final class JobPreparer {
               Objects.requireNonNull(saved).shape().clockJumpDecisions(), Map.of()));
     return Optional.ofNullable(command.job().configuration())
         .map(previous -> previous.settings().clockJumpDecisions());
+  }
+
+  /** A restore takes the backup's decisions by itself, so there an omission is the operator's. */
+  private void checkOriginDecisions(List<SourceSnapshot> sources) {
+    StartPoint origin = command.origin();
+    if (origin == null
+        || isInputReplaced()
+        || origin.jobId().startsWith(SavepointOrigin.BACKUP_ID_PREFIX)) return;
+    for (int index = 0; index < sources.size(); index++)
+      DecisionCheck.checkOmittedRejections(
+          findEarlierDecisions().orElseThrow(),
+          command.configuration().settings().clockJumpDecisions(),
+          index,
+          sources.get(index));
   }
 
   /** A decision names an offset, which at another location is that of another record. */

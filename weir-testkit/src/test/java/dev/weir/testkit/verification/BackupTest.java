@@ -14,6 +14,7 @@ import dev.weir.runtime.collection.GarbageFinder;
 import dev.weir.runtime.control.BackupRequest;
 import dev.weir.runtime.control.BackupResult;
 import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
@@ -299,6 +300,59 @@ final class BackupTest {
                       .settings()
                       .clockJumpDecisions())
               .isEqualTo(Map.of("0:5000", false));
+        });
+  }
+
+  @Test
+  void refusesStartFromSavepointThatOmitsTheRejectionOfAnUnreadRecord() {
+    runScript(
+        () -> {
+          submitWithDecisions("other", Map.of("0:5", true, "0:5000", false), null);
+          run.sleepFor(Duration.ofSeconds(5));
+          long savepoint = run.sendRequest(control -> control.createSavepoint("other"));
+          SavepointOrigin origin = new SavepointOrigin("other", savepoint, false, false);
+
+          assertThatThrownBy(() -> submitWithDecisions("omitting", Map.of(), origin))
+              .hasMessageContaining("Add --on-clock-jump 0:5000=reject");
+          submitWithDecisions("rejecting", Map.of("00:5000", false), origin);
+          submitWithDecisions("accepting", Map.of("0:5000", true), origin);
+        });
+  }
+
+  private void submitWithDecisions(
+      String name, Map<String, Boolean> decisions, SavepointOrigin origin) {
+    run.addSink(name);
+    JobSubmission submission =
+        new JobSubmission(
+            name,
+            new JobDefinition(JOB_NAME, null, Map.of("output", name), "/", Map.of()),
+            new JobSettings(1, 1000, 1, decisions),
+            false,
+            origin);
+    run.sendRequest(control -> control.submitJob(submission).thenApply(_ -> true));
+  }
+
+  @Test
+  void refusesRequestsForTheTargetOfAHungBackupUntilItEnds() {
+    runScript(
+        () -> {
+          AtomicBoolean isHung = new AtomicBoolean(true);
+          startJobWithSecondInput(
+              "fingerprintPositions",
+              (_, original) -> {
+                while (isHung.get()) run.sleepFor(Duration.ofSeconds(10));
+                return original.call();
+              });
+          List<CompletableFuture<BackupResult>> requests =
+              List.of(startBackup("other"), startBackup("other"));
+          run.sleepFor(Duration.ofSeconds(310));
+
+          assertThat(requests).allMatch(CompletableFuture::isCompletedExceptionally);
+          assertThatThrownBy(() -> createBackup("other", null, 3))
+              .hasMessageContaining("has made no progress");
+          isHung.set(false);
+          run.sleepFor(Duration.ofSeconds(20));
+          verifyBackup(createBackup("other", null, 3).checkpoint());
         });
   }
 

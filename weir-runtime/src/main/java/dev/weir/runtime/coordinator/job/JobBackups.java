@@ -42,12 +42,19 @@ public final class JobBackups {
 
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(1);
 
+  /** Above the delay after which another worker repeats a part. */
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofMinutes(5);
+
+  /** A request that has no answer yet, whether it runs or is queued. */
+  private record PendingRequest(BackupTarget target, CompletableFuture<BackupResult> answer) {}
+
   /** One backup in progress. */
   private final class Run {
     final BackupRequest request;
     final boolean needsInput;
     int partCount;
     int donePartCount;
+    boolean awaitsSinks;
     long progressNanos = job.leader().getNanos();
 
     Run(BackupRequest request, boolean needsInput) {
@@ -64,6 +71,7 @@ public final class JobBackups {
   private final JobContext job;
   private final Map<String, CompletableFuture<?>> latestBackupsByTargetId = new HashMap<>();
   private final List<Run> runs = new ArrayList<>();
+  private final List<PendingRequest> pendingRequests = new ArrayList<>();
 
   JobBackups(JobController controller) {
     this.controller = controller;
@@ -80,14 +88,46 @@ public final class JobBackups {
   }
 
   private CompletableFuture<BackupResult> queueBackup(BackupRequest request, boolean needsInput) {
-    String targetId = new BackupTarget(request.location(), request.name()).computeId();
+    BackupTarget target = new BackupTarget(request.location(), request.name());
+    String targetId = target.computeId();
+    CompletableFuture<BackupResult> answer = new CompletableFuture<>();
+    pendingRequests.add(new PendingRequest(target, answer));
     CompletableFuture<BackupResult> result =
         latestBackupsByTargetId
             .getOrDefault(targetId, CompletableFuture.allOf())
             .exceptionally(_ -> null)
-            .thenCompose(_ -> startBackup(request, needsInput));
+            .thenCompose(_ -> answer.isDone() ? answer : startBackup(request, needsInput));
     latestBackupsByTargetId.put(targetId, result);
-    return result.whenComplete((_, _) -> latestBackupsByTargetId.remove(targetId, result));
+    var _ =
+        result.whenComplete(
+            (backup, failure) -> {
+              latestBackupsByTargetId.remove(targetId, result);
+              if (failure == null) answer.complete(backup);
+              else answer.completeExceptionally(failure);
+            });
+    return answer;
+  }
+
+  /**
+   * A call that hangs cannot be aborted, so its backup continues, and keeps later ones from its
+   * target.
+   */
+  void handleTick() {
+    pendingRequests.removeIf(request -> request.answer().isDone());
+    for (Run run : List.copyOf(runs)) {
+      if (run.awaitsSinks
+          || job.leader().getMillisSince(run.progressNanos) < REFUSAL_TIMEOUT.toMillis()) continue;
+      String targetId = new BackupTarget(run.request.location(), run.request.name()).computeId();
+      for (PendingRequest request : List.copyOf(pendingRequests)) {
+        if (request.target().computeId().equals(targetId))
+          request
+              .answer()
+              .completeExceptionally(
+                  createRefusal(
+                      describeStall(run, REFUSAL_TIMEOUT)
+                          + " Repeat the command when its target and the job's input respond."));
+      }
+    }
   }
 
   private CompletableFuture<BackupResult> startBackup(BackupRequest request, boolean needsInput) {
@@ -154,10 +194,12 @@ public final class JobBackups {
     return runs.stream()
         .filter(run -> job.leader().getMillisSince(run.progressNanos) > STALL_TIMEOUT.toMillis())
         .findFirst()
-        .map(
-            run ->
-                "The backup to %s has made no progress for over %s."
-                    .formatted(run.request.location(), Durations.formatDuration(STALL_TIMEOUT)));
+        .map(run -> describeStall(run, STALL_TIMEOUT));
+  }
+
+  private static String describeStall(Run run, Duration duration) {
+    return "The backup to %s has made no progress for over %s."
+        .formatted(run.request.location(), Durations.formatDuration(duration));
   }
 
   /** The fingerprints come first, because the input's retention may end during a long copy. */
@@ -197,13 +239,18 @@ public final class JobBackups {
                       .toList();
               run.partCount = copies.size();
               return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                  .thenCompose(
-                      _ -> controller.getPublicationWaits().awaitPublication(manifest.checkpoint()))
+                  .thenCompose(_ -> awaitSinks(run, manifest.checkpoint()))
                   .thenApply(_ -> results.stream().map(CompletableFuture::resultNow).toList())
                   .thenCompose(
                       copied ->
                           callStores(() -> completeBackup(request, writer, copied, prepared)));
             });
+  }
+
+  private CompletableFuture<Void> awaitSinks(Run run, long checkpoint) {
+    run.awaitsSinks = true;
+    return run.countProgress(controller.getPublicationWaits().awaitPublication(checkpoint))
+        .thenRun(() -> run.awaitsSinks = false);
   }
 
   private CompletableFuture<TableCopy.Result> copyTables(

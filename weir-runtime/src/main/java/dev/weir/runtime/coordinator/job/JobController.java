@@ -308,6 +308,7 @@ public final class JobController implements AttemptListener {
       return;
     }
     restarts.handleTick();
+    backups.handleTick();
     halter.handleTick();
     retired.handleTick();
     completePlannedChanges();

@@ -4,6 +4,7 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.DocumentFormat;
+import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.control.JobStatus.LagStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.HistoryStore;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobMonitor {
   static final DocumentFormat<Document> FORMAT =
-      new DocumentFormat<>("job-history", 3, Document.class);
+      new DocumentFormat<>("job-history", 4, Document.class);
   private static final String PARENT_KEY = "job-history";
 
   /** The period of stores while there is a backlog, and of reads of a missing manifest. */
@@ -282,11 +283,17 @@ public final class JobMonitor {
   }
 
   private Document buildDocument() {
+    CheckpointLog log = job.getRecord().checkpoints();
     if (trackedRef != null) isBacklogStored = hasBacklog();
     return new Document(
         job.leader().term(),
         job.getRecord().id(),
         job.history().captureState(),
-        lag.captureState(isBacklogStored));
+        lag.captureState(
+            isBacklogStored,
+            log.sinks().values().stream()
+                .map(SinkPosition::getPublishedNumber)
+                .filter(checkpoint -> checkpoint < log.getPublishedNumber())
+                .toList()));
   }
 }

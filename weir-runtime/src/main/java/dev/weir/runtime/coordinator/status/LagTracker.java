@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.SourceSnapshot;
 import dev.weir.runtime.coordinator.status.OffsetTimeline.Point;
 import dev.weir.runtime.protocol.AttemptMetrics.InputSample;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,11 +39,13 @@ final class LagTracker {
    *     trigger
    * @param clockOffsets the job clock minus the clock of a worker, by its instance id
    * @param timelines by source and partition; empty unless the job has a backlog
+   * @param oldestMillisByCheckpoint for the checkpoints of slower sinks; null before version 4
    */
   record State(
       Map<Long, Long> skewsByFirstCheckpoint,
       Map<String, Long> clockOffsets,
-      Map<String, List<Point>> timelines) {}
+      Map<String, List<Point>> timelines,
+      @Nullable Map<Long, Long> oldestMillisByCheckpoint) {}
 
   private record WorkerClock(long clockMillis, long offsetMillis) {}
 
@@ -57,6 +60,9 @@ final class LagTracker {
 
   /** For earlier published checkpoints, the time of the oldest input that each did not cover. */
   private final NavigableMap<Long, Long> oldestMillisByCheckpoint = new TreeMap<>();
+
+  /** Single entries of an earlier leader, which say nothing about the checkpoints after them. */
+  private Map<Long, Long> restoredOldestMillis = Map.of();
 
   private @Nullable CheckpointRef latestPublished;
   private List<InputSample> latestSamples = List.of();
@@ -78,6 +84,7 @@ final class LagTracker {
   void restoreState(State state) {
     skewsByFirstCheckpoint.putAll(state.skewsByFirstCheckpoint());
     earlierClockOffsets = state.clockOffsets();
+    restoredOldestMillis = Objects.requireNonNullElse(state.oldestMillisByCheckpoint(), Map.of());
     state.timelines().forEach((name, points) -> timelines.put(name, new OffsetTimeline(points)));
     unobservedNames.addAll(timelines.keySet());
   }
@@ -227,11 +234,16 @@ final class LagTracker {
 
   /**
    * Returns the lag of a sink that has only {@code checkpoint}, which precedes the latest published
-   * one. It is unknown if an earlier leader published that.
+   * one. It is unknown if an earlier leader published that, and no sink stayed there.
    */
   Optional<Long> findEarlierLagMillis(long checkpoint) {
+    return findOldestMillis(checkpoint).map(oldestMillis -> getJobMillis() - oldestMillis);
+  }
+
+  private Optional<Long> findOldestMillis(long checkpoint) {
     return Optional.ofNullable(oldestMillisByCheckpoint.floorEntry(checkpoint))
-        .map(entry -> getJobMillis() - entry.getValue());
+        .map(Map.Entry::getValue)
+        .or(() -> Optional.ofNullable(restoredOldestMillis.get(checkpoint)));
   }
 
   /** Drops what only a sink before {@code checkpoint} would need. */
@@ -258,7 +270,12 @@ final class LagTracker {
     return triggerMillis - oldestMillis;
   }
 
-  State captureState(boolean hasBacklog) {
+  /** {@code sinkCheckpoints} are the last ones of the sinks that are behind the fastest. */
+  State captureState(boolean hasBacklog, Collection<Long> sinkCheckpoints) {
+    Map<Long, Long> oldestMillisBySinkCheckpoint = new TreeMap<>();
+    for (long checkpoint : sinkCheckpoints)
+      findOldestMillis(checkpoint)
+          .ifPresent(millis -> oldestMillisBySinkCheckpoint.put(checkpoint, millis));
     Map<String, Long> clockOffsets = new TreeMap<>();
     workerClocks.entrySet().stream()
         .limit(MAX_STORED_CLOCK_COUNT)
@@ -272,7 +289,8 @@ final class LagTracker {
     return new State(
         new TreeMap<>(skewsByFirstCheckpoint),
         hasSamples || earlierClockOffsets.isEmpty() ? clockOffsets : earlierClockOffsets,
-        pointsByName);
+        pointsByName,
+        oldestMillisBySinkCheckpoint);
   }
 
   private long getJobMillis() {

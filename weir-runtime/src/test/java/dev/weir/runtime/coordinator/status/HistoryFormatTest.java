@@ -56,6 +56,23 @@ weir-job-history 3 8091fd12
   }
 
   @Test
+  void readsJobHistoryVersion4() throws IOException {
+    String stored =
+"""
+weir-job-history 4 9b8b5570
+{"term":2,"jobId":"a","history":{"checkpoints":[],"recoveries":[],"halts":[],"stops":[]},
+"lag":{"skewsByFirstCheckpoint":{},"clockOffsets":{},"timelines":{},"oldestMillisByCheckpoint":{"7":8}}}
+""";
+    assertThat(
+            JobMonitor.FORMAT
+                .decodeDocument("key", stored.getBytes(UTF_8))
+                .lag()
+                .oldestMillisByCheckpoint())
+        .containsOnlyKeys(7L)
+        .containsValue(8L);
+  }
+
+  @Test
   void readsProcessHistoryVersion1() throws IOException {
     String stored =
 """

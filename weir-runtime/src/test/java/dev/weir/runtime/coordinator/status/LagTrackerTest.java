@@ -49,7 +49,7 @@ class LagTrackerTest {
                 1,
                 "job",
                 new JobHistory.State(List.of(), List.of(), List.of(), List.of()),
-                tracker.captureState(true));
+                tracker.captureState(true, List.of()));
         leaderSkewMillis += skewMillis;
         long newSkewMillis = leaderSkewMillis;
         tracker = new LagTracker(() -> nowMillis + newSkewMillis, published.checkpoint() + 1);
@@ -115,7 +115,7 @@ class LagTrackerTest {
   @Example
   void continuesLagOfWaitingJobThroughClockStepsOfANewLeader() {
     LagTracker tracker = new LagTracker(() -> nowMillis, 1);
-    tracker.restoreState(new LagTracker.State(Map.of(), Map.of("worker", 0L), Map.of()));
+    tracker.restoreState(new LagTracker.State(Map.of(), Map.of("worker", 0L), Map.of(), null));
     publishOffset(tracker, 1000, 0);
 
     for (long stepMillis : List.of(0L, 3_600_000L, -3_600_000L, -3_600_000L)) {
@@ -159,6 +159,11 @@ class LagTrackerTest {
 
     assertThat(tracker.findEarlierLagMillis(30_000)).contains(lagMillis + 5_000);
     assertThat(tracker.findEarlierLagMillis(0)).isEmpty();
+
+    LagTracker successor = new LagTracker(() -> nowMillis, 35_001);
+    successor.restoreState(tracker.captureState(false, List.of(30_000L)));
+    assertThat(successor.findEarlierLagMillis(30_000)).contains(lagMillis + 5_000);
+    assertThat(successor.findEarlierLagMillis(30_001)).isEmpty();
   }
 
   /** Returns the lag after the publication of a checkpoint with {@code triggerMillis}. */
