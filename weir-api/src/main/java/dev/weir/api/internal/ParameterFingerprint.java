@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ParameterFingerprint {
   /** Ignores the order of the words of an unknown class only if its fields have a set or map. */
-  EXACT("exact fingerprint of --"),
+  EXACT("field fingerprint of --"),
 
   /**
    * Ignores the order of all words of an unknown class, and so misses exchanged fields. It is the
