@@ -58,6 +58,12 @@ public final class StatusCommands {
             "The metadata store does not confirm this leader, so its status may be outdated.");
       if (!status.lostProcesses().isEmpty()) sections.add(describeLosses(status.lostProcesses()));
       status.jobs().forEach(job -> sections.add(describeJob(job)));
+      status
+          .submissions()
+          .forEach(
+              (name, wait) ->
+                  sections.add(
+                      "The job %s is being submitted. %s".formatted(name, formatLine(wait))));
       return new Result(status, String.join("\n\n", sections));
     }
 

@@ -31,7 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The real client, server and routes, before a leader that answers each first attempt with 503. */
 final class RequestIdRoutesTest {
   private static final ClusterStatus STATUS =
-      new ClusterStatus(true, false, 1, 0, List.of(), List.of(), List.of(), List.of(), Map.of());
+      new ClusterStatus(
+          true, false, 1, 0, List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of());
 
   @TempDir private Path directory;
 

@@ -30,6 +30,7 @@ final class SharedStatusTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        Map.of(),
                         Map.of())),
             pauses::add);
     assertThat(shared.readStatus().get().term()).isEqualTo(1);

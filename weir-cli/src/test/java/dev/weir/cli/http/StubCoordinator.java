@@ -87,7 +87,7 @@ final class StubCoordinator implements AutoCloseable {
         List.of(new CoordinatorStatus("leader", 1, "", leader.getUrl(), true));
     status =
         new ClusterStatus(
-            false, false, 1, 0, coordinators, List.of(), List.of(), List.of(), Map.of());
+            false, false, 1, 0, coordinators, List.of(), List.of(), List.of(), Map.of(), Map.of());
   }
 
   /** Returns the tag with which the submission or upgrade {@code requestId} has arrived. */
@@ -101,7 +101,16 @@ final class StubCoordinator implements AutoCloseable {
 
   private static ClusterStatus createStatus(boolean isLeader, boolean isUnconfirmed, long term) {
     return new ClusterStatus(
-        isLeader, isUnconfirmed, term, 0, List.of(), List.of(), List.of(), List.of(), Map.of());
+        isLeader,
+        isUnconfirmed,
+        term,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        Map.of());
   }
 
   @Override

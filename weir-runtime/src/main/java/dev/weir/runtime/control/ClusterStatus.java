@@ -12,6 +12,8 @@ import java.util.Map;
  * @param term the latest term that this coordinator knows, or 0
  * @param epochMillis the coordinator's clock
  * @param lostProcesses the latest losses, oldest first, including those of earlier leaders
+ * @param submissions what each first submission waits for, by the name of its job, which is not
+ *     among {@code jobs} yet
  * @param staleWriteCounts the refused writes of old epochs, by boundary, summed over this
  *     coordinator and the workers that it has seen
  */
@@ -24,6 +26,7 @@ public record ClusterStatus(
     List<WorkerStatus> workers,
     List<LostProcess> lostProcesses,
     List<JobStatus> jobs,
+    Map<String, String> submissions,
     Map<String, Long> staleWriteCounts) {
   public boolean isConfirmedLeader() {
     return isLeader && !isUnconfirmed;

@@ -247,6 +247,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
         List.of(),
         List.of(),
         List.of(),
+        Map.of(),
         staleWrites.getCounts());
   }
 

@@ -189,6 +189,17 @@ final class JobRegistry {
                 new RequestException(RequestException.Reason.NOT_FOUND, "There is no job " + name));
   }
 
+  Map<String, String> describeSubmissions() {
+    Map<String, String> waitsByName = new TreeMap<>();
+    jobsByName.forEach(
+        (name, job) -> {
+          if (findJob(name).isEmpty())
+            job.listPreparations()
+                .forEach(preparation -> waitsByName.put(name, preparation.describeWait()));
+        });
+    return waitsByName;
+  }
+
   List<JobStatus> buildStatuses(Optional<String> electionOutage) {
     return Stream.concat(
             jobsByName.keySet().stream()

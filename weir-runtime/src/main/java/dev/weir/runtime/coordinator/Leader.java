@@ -401,6 +401,7 @@ final class Leader {
             .toList(),
         processHistory.listLosses(),
         jobs.buildStatuses(electionOutage),
+        jobs.describeSubmissions(),
         context.staleWrites().getCounts());
   }
 }

@@ -9,6 +9,7 @@ import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobSubmission;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.storage.ObjectInfo;
+import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
@@ -43,6 +44,8 @@ final class OriginCopyTest {
         () -> {
           run.sleepFor(COPY_TIME.dividedBy(2));
           assertThat(listCopies()).hasSize(WORKER_COUNT);
+          assertThat(new ClusterClient(run.cluster).findStatus().orElseThrow().submissions())
+              .hasEntrySatisfying(FORK_NAME, wait -> assertThat(wait).contains("have copied"));
           setCopyTime(Duration.ZERO);
           assertExactContinuation();
           assertThat(submission).isCompleted();

@@ -205,7 +205,7 @@ public final class Preparation {
                     .orElse(null)));
   }
 
-  String describeWait() {
+  public String describeWait() {
     if (copyStep != null) return copyStep.get();
     return requestIdsByWorker.isEmpty()
         ? "The job waits for a worker that checks its state, input and output."
