@@ -11,4 +11,4 @@ A follower that fails either check is left for the leader. A leader's overlap ha
 
 **Cost.** One comparison for each batch. An epoch that is damaged into another possible one can still halt the job as a truncation.
 
-**Test.** `FailedFollowerTest.readsBatchFromLeaderIfTheFollowersHeaderIsDamaged`.
+**Test.** `FailedFollowerTest.readsBatchFromLeaderIfTheFollowersHeaderIsDamaged` and `BatchChunkTest.refusesFirstBatchThatOverlapsAnotherOne`.

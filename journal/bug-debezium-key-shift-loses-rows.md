@@ -7,7 +7,7 @@
 **Cause.** A delete removed whichever row its key had.
 
 **Fix.** The job halts if a transaction inserts a key over another row, and then deletes it. Debezium repeats events after a restart, so the insert must be no repeat:
-its `source.lsn` is above that of the key's last change, or, without one, the delete has the replaced row. Each stored row has that position (`RowOrigin`), and `TableSchema` checks it for tables and change streams alike.
+its `source.lsn` is above that of the key's last change, or the delete has the replaced row. Each stored row has that position (`RowOrigin`), and `TableSchema` checks it for tables and change streams alike.
 
 **Rejected.** Halting at any insert over a row: see the repeats. Ignoring the delete: its tombstone lets compaction remove the row, so a reread would delete it later.
 The first fix halted if the deleted row differed from the inserted one. An independent retest halted it with a repeated insert, because Debezium fills `before` with defaults.
@@ -17,6 +17,7 @@ A transaction id cannot replace the position, because ids do not ascend with com
 **Cost.** Version 4 of a table's rows. Each key with a position has about 6 more bytes, and a change stream encodes each row once more. Each event's `source` is parsed.
 The job halts needlessly if it has missed a key's delete, through compaction or a hidden truncation, or has a row from an ad hoc snapshot that is ahead of the stream, and one transaction then inserts and deletes that key.
 
-**Not decidable.** Without `source.lsn`, a shift of equal rows has the bytes of a repeated insert that is then deleted. PostgreSQL's connector always writes it.
+**Rows without a position** come from an earlier release or an incremental snapshot. The third version took every insert over one for new, and an independent test of that fix halted it with Debezium's repeat after an upgrade (`t5/replay-after-upgrade-halts-table`).
+Over such a row, only a key update counts as new, by its header `__debezium.oldkey`. A plain insert of a second row, with equal values or over a change stream's entry of an earlier release, has the bytes of a repeat, and stays undetected.
 
 **Test.** `KeyShiftTest`, `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsLogPositionOfEachChange`.

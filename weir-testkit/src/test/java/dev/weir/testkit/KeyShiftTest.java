@@ -42,7 +42,9 @@ final class KeyShiftTest {
                 createInsert("a", "1", 10), createInsert("b", "2", 20), createDelete("b", "2", 21)),
             List.of(
                 createInsert("a", "1", NONE),
-                createInsert("a", "2", 20),
+                new RowImage<>(new Item("a"), "2", 20)
+                    .markKeyUpdate()
+                    .attachTo(new TableChange<>(1L, new Item("a"))),
                 createUpdate("c", "2", 21),
                 createDelete("c", "2", 22)))) {
       assertThatThrownBy(() -> runJob(form, changes))
@@ -67,6 +69,19 @@ final class KeyShiftTest {
         assertThat(runJob(form, changes).getRows("rows")).isEmpty();
       }
     }
+  }
+
+  /** An earlier release has stored no position, and an incremental snapshot has none. */
+  @ParameterizedTest
+  @EnumSource
+  void acceptsRepeatOverRowWithoutPosition(Form form) {
+    List<TableChange<Long, Item>> changes =
+        List.of(
+            new TableChange<>(1L, new Item("b")),
+            createInsert("a", "1", 10),
+            createDelete("a", "1", 11),
+            createInsert("b", "2", 20));
+    assertThat(runJob(form, changes).getRows("rows")).hasSize(1);
   }
 
   private static TableChange<Long, Item> createInsert(

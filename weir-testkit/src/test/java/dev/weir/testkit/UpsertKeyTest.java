@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.DataStream;
+import dev.weir.api.KeyedContext;
+import dev.weir.api.KeyedFunction;
 import dev.weir.api.Pipeline;
 import dev.weir.api.sink.CommitRecord;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -96,6 +99,56 @@ final class UpsertKeyTest {
                     copyByKey(orders, Order::customer, Long.class)
                         .writeUpserts("latest", Order.class, "region", "customer"))
             .runJob());
+  }
+
+  @Test
+  void acceptsFunctionKeyInLaterColumnOfItsType() {
+    JobResult result =
+        createHarness(
+                1,
+                orders ->
+                    copyByKey(orders, Order::customer, Long.class)
+                        .writeUpserts("latest", Order.class, "id", "customer"))
+            .runJob();
+    assertThat(result.getRows("latest")).hasSize(ORDER_COUNT);
+  }
+
+  /** Each task alone sees its key in one column, but the keys 1 and 2 write the same row. */
+  @Test
+  void haltsIfTasksHaveTheirKeysInDifferentColumns() {
+    for (long otherKey = 2; otherKey < 6; otherKey++) {
+      var input = TestInput.fromRecords(List.of(1L, otherKey));
+      Order row = new Order(1, otherKey, "north");
+      JobHarness harness =
+          JobHarness.forPipeline(
+                  connectors -> {
+                    Pipeline pipeline = new Pipeline(connectors.getSink());
+                    pipeline
+                        .readSource("input", connectors.getSource(input))
+                        .partitionByKey(key -> key, Long.class, Long.class)
+                        .<Order>applyFunction(
+                            "copy",
+                            _ ->
+                                new KeyedFunction<>() {
+                                  @Override
+                                  public void processRecord(
+                                      Long key, KeyedContext<Long, Order> context) {
+                                    context.registerTimer(Long.MAX_VALUE - 1);
+                                  }
+
+                                  @Override
+                                  public void processTimer(
+                                      long timestamp, KeyedContext<Long, Order> context) {
+                                    context.emitRecord(row);
+                                  }
+                                })
+                        .writeUpserts("latest", Order.class, "id", "customer");
+                    return pipeline;
+                  })
+              .withParallelism(4);
+      assertThatThrownBy(harness::runJob)
+          .hasMessageContainingAll("upsert stream latest", "writeShuffledUpserts");
+    }
   }
 
   @Test

@@ -19,14 +19,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyIn;
 
 /**
  * One connection that owns the progress row. It never reconnects.
  *
  * <p>Invariant: a transaction writes only to tables that it has locked and then checked, because
- * users may alter a table at any time. This connection locks no table of the writers while it waits
- * for them, because the server could not detect a deadlock with an {@code ALTER TABLE}.
+ * users may alter a table at any time. While this connection waits for the writers, it holds no
+ * lock on a table or catalog that they need, because the server could not detect a deadlock with an
+ * {@code ALTER TABLE} or a {@code VACUUM FULL}.
  */
 final class PostgresSession implements SinkSession {
   /** Bounds the rows that the server sorts, or queues triggers for, in one statement. */
@@ -85,19 +87,28 @@ final class PostgresSession implements SinkSession {
     Map<StreamTable, StreamTable.Definition> definitions = new HashMap<>();
     try {
       if (!hasRestoredRows) restorePublishedRows();
+      List<StreamTable> tables = listTables(rowCounts.keySet());
+      boolean usesWriters = tables.stream().anyMatch(StreamTable::isVersioned);
+      List<StreamTable> ownTables = tables.stream().filter(table -> !table.isVersioned()).toList();
       database.beginTransaction();
-      progress.recordCommit(commit);
-      for (StreamTable table : listTables(rowCounts.keySet())) {
-        if (table.isVersioned()) continue;
-        table.lockTable(database);
+      if (!usesWriters) progress.recordCommit(commit);
+      for (StreamTable table : ownTables) table.lockTable(database);
+      if (usesWriters) {
+        database.executeStatement("SAVEPOINT checks");
+        progress.recordCommit(commit);
+      }
+      for (StreamTable table : ownTables) {
         definitions.put(table, table.checkDefinition(database));
         if (table.isUpsert()) table.createTemporaryTable(database);
       }
-      if (!rowCounts.isEmpty()) constraints.deferConstraints(database);
+      String deferral = tables.isEmpty() ? "" : constraints.formatDeferral(database);
+      // With writers, this connection writes only appends, and records the commit at its end.
+      if (usesWriters) database.executeStatement("ROLLBACK TO checks; RELEASE checks");
+      if (!deferral.isEmpty()) database.executeStatement(deferral);
+      return new Transaction(rowCounts.keySet(), definitions, usesWriters ? commit : null);
     } catch (SQLException exception) {
       throw Database.convertFailure(location, exception);
     }
-    return new Transaction(rowCounts.keySet(), definitions);
   }
 
   @Override
@@ -118,9 +129,14 @@ final class PostgresSession implements SinkSession {
     private final List<StreamTable> tables;
     private final Map<StreamTable, StreamTable.Definition> definitions;
     private final Set<Shard> unwrittenShards = ConcurrentHashMap.newKeySet();
+    private final @Nullable CommitRecord unrecordedCommit;
     private final DecodingLimit decodingLimit = new DecodingLimit();
 
-    Transaction(Set<Shard> shards, Map<StreamTable, StreamTable.Definition> definitions) {
+    Transaction(
+        Set<Shard> shards,
+        Map<StreamTable, StreamTable.Definition> definitions,
+        @Nullable CommitRecord unrecordedCommit) {
+      this.unrecordedCommit = unrecordedCommit;
       this.definitions = definitions;
       tables = listTables(shards);
       unwrittenShards.addAll(shards);
@@ -178,6 +194,7 @@ final class PostgresSession implements SinkSession {
             "Cannot commit: shards " + unwrittenShards + " are not written");
       }
       try {
+        if (unrecordedCommit != null) progress.recordCommit(unrecordedCommit);
         for (StreamTable table : tables) {
           if (table.isVersioned()) table.getVersions().deleteRows(database);
         }

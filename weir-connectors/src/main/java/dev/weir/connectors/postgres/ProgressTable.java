@@ -16,8 +16,8 @@ import java.util.Optional;
  * The one row that names the session that may publish into a schema, and the table of commit
  * records (journal/postgresql-sink.md).
  *
- * <p>Invariant: every transaction starts by updating the row, provided that it still names the
- * transaction's session. The row lock therefore orders each transaction wholly before the next
+ * <p>Invariant: every transaction updates the row before it commits, provided that it still names
+ * the transaction's session. The row lock therefore orders each transaction wholly before the next
  * session's claim, which then sees its commit record, or after it, where it is refused. The row
  * must also still have the session's last commit record, so no commit follows one that was lost.
  */

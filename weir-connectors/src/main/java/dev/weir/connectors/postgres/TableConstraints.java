@@ -90,10 +90,29 @@ final class TableConstraints {
     targets = tables.stream().map(StreamTable::describeTarget).toList();
   }
 
-  /** Halts unless the tables are safe to write, and defers their constraints until the commit. */
-  void deferConstraints(Database database) throws SQLException {
+  /**
+   * Halts unless the tables are safe to write. Returns the statements, if any, that defer their
+   * constraints until the commit. Triggers of upsert tables still precede the {@link UpsertCheck}.
+   */
+  String formatDeferral(Database database) throws SQLException {
+    if (!checkConstraints(database)) return "";
     // A name would also select the constraints of other tables.
-    if (checkConstraints(database)) database.executeStatement("SET CONSTRAINTS ALL DEFERRED");
+    List<String> statements = new ArrayList<>(List.of("SET CONSTRAINTS ALL DEFERRED"));
+    statements.addAll(
+        database.queryValues(
+            """
+            SELECT DISTINCT format('SET CONSTRAINTS %%s.%%I IMMEDIATE', connamespace::regnamespace, conname)
+            FROM pg_constraint WHERE contype = 't' AND condeferrable AND NOT condeferred AND conrelid = ANY (ARRAY(%s))
+            """
+                .formatted(
+                    StreamTable.formatPartitionQuery(
+                        "SELECT to_regclass(name)::oid FROM unnest(?::text[]) name")),
+            (Object)
+                targets.stream()
+                    .filter(target -> !target.keyColumns().isEmpty())
+                    .map(Target::table)
+                    .toArray(String[]::new)));
+    return String.join(";", statements);
   }
 
   /** Halts unless the tables are safe to write, and no crash can empty one. */

@@ -272,6 +272,36 @@ class PostgresLayoutsTest {
   }
 
   @Test
+  void holdsNoLockThatWritersNeedWhileItWaitsForThem() throws Exception {
+    assumeThat(writerCount).isGreaterThan(1);
+    try (SinkSession session = openSession(NODES)) {
+      SinkTransaction transaction = stageRows(session, NODES, CHAIN);
+      assertThat(
+              database.queryValues(
+                  "SELECT relation::regclass::text FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE usename = ? AND relation IS NOT NULL",
+                  role))
+          .isEmpty();
+      transaction.commitTransaction();
+    }
+    assertThat(readRows()).hasSize(4);
+  }
+
+  @Test
+  void checksUpsertsAfterDeferrableTrigger() throws Exception {
+    assumeThat(writerCount).isEqualTo(1);
+    database.executeStatement(
+        """
+        ALTER TABLE nodes ADD FOREIGN KEY (parent) REFERENCES nodes DEFERRABLE;
+        CREATE FUNCTION remove_row() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT
+          AS 'BEGIN DELETE FROM nodes WHERE id = 4; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER "Removal" AFTER INSERT ON nodes DEFERRABLE FOR EACH ROW EXECUTE FUNCTION remove_row()
+        """);
+    assertThatThrownBy(() -> publishRows(NODES, CHAIN))
+        .isInstanceOf(JobHaltedException.class)
+        .hasMessageContaining("did not apply an upsert");
+  }
+
+  @Test
   void endsAllConnectionsOfPreviousSession() throws Exception {
     try (SinkSession paused = openSession(NODES)) {
       stageRows(paused, NODES, CHAIN).commitTransaction();

@@ -17,11 +17,13 @@ import dev.weir.api.source.Message;
 import dev.weir.api.source.MessageFormat;
 import dev.weir.api.source.ProtobufSchema;
 import dev.weir.connectors.avro.AvroRecordDecoder;
+import dev.weir.connectors.avro.AvroUnits;
 import dev.weir.connectors.protobuf.ProtobufRecordDecoder;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -92,6 +94,25 @@ class DebeziumFormatsTest {
         .isExactlyInstanceOf(TableChange.class);
     assertThat(decoder.decodeRecord(new byte[] {0, 14, 2, 'd'}, 0, 4))
         .isInstanceOf(ZeroKeyDeletion.class);
+  }
+
+  @Test
+  void needsNoUnitOfUnreadColumnInDeleteOfKeyZero() throws Exception {
+    Schema schema =
+        new Schema.Parser()
+            .parse(
+                """
+                {"type": "record", "name": "Envelope", "fields": [
+                  {"name": "before", "type": {"type": "record", "name": "Value", "fields": [
+                    {"name": "id", "type": "long"},
+                    {"name": "time", "type": {"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}}]}},
+                  {"name": "op", "type": "string"}]}
+                """);
+    var selection = new AvroRecordDecoder.Selection<>(FORMAT, new AvroUnits(Map.of(), List.of()));
+    assertThat(
+            new AvroRecordDecoder<>(schema, _ -> selection)
+                .decodeRecord(new byte[] {0, 14, 2, 'd'}, 0, 4))
+        .isEqualTo(TableChange.createDeletion(0L));
   }
 
   @Test

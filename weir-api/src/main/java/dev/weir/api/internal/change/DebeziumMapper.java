@@ -33,6 +33,7 @@ public final class DebeziumMapper<K, V>
   private static final List<String> EVENT_FIELDS =
       List.of("op", "before", "after", "payload", "source");
   private static final List<String> SOURCE_FIELDS = List.of("txId", "lsn");
+  private static final String OLD_KEY_HEADER = "__debezium.oldkey";
   private static final int TRANSACTION = 0;
   private static final int LOG_POSITION = 1;
   private static final int OPERATION = 0;
@@ -83,7 +84,14 @@ public final class DebeziumMapper<K, V>
     K key = hasKey ? message.decodeKey(messageKeyFormat) : readImageKey(event);
     if (event.mayLackKey() && key.equals(zeroKey)) return new ZeroKeyDeletion<>(key);
     TableChange<K, V> change = ChangeCodecs.createChange(key, event.row());
-    return event.image() == null ? change : event.image().attachTo(change);
+    RowImage<V> image = event.image();
+    if (image == null) return change;
+    boolean isKeyUpdate =
+        event.row() != null
+            && image.row() != null
+            && message.getHeaders().stream()
+                .anyMatch(header -> header.getName().equals(OLD_KEY_HEADER));
+    return (isKeyUpdate ? image.markKeyUpdate() : image).attachTo(change);
   }
 
   private K readImageKey(Event<V> event) throws InvalidRecordException {

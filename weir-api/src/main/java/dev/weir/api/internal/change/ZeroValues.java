@@ -1,5 +1,6 @@
 package dev.weir.api.internal.change;
 
+import dev.weir.api.internal.AmbiguousRecordException;
 import dev.weir.api.source.FieldValues;
 import dev.weir.api.source.InputFormat;
 import dev.weir.api.source.InvalidRecordException;
@@ -29,6 +30,8 @@ final class ZeroValues implements FieldValues {
       return !ZERO_TEXTS.contains(fields.getString(index));
     } catch (InvalidRecordException _) {
       return isOtherNumber(fields, index);
+    } catch (AmbiguousRecordException _) {
+      return true; // The job need not declare the unit of a column that it does not read.
     }
   }
 
@@ -49,7 +52,7 @@ final class ZeroValues implements FieldValues {
   private static boolean isOtherNumber(FieldValues fields, int index) {
     try {
       return fields.getDouble(index) != 0;
-    } catch (InvalidRecordException _) {
+    } catch (InvalidRecordException | AmbiguousRecordException _) {
       return false;
     }
   }

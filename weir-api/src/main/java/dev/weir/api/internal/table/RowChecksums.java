@@ -36,7 +36,8 @@ final class RowChecksums {
         update.gapOffset(),
         image == null
             ? null
-            : new RowImage<>(imageChecksum, image.transaction(), image.logPosition()));
+            : new RowImage<>(
+                imageChecksum, image.transaction(), image.logPosition(), image.isKeyUpdate()));
   }
 
   static <K> TableSchema<K, Integer> createSchema(ChangeCodecs<K, ?> source) {

@@ -12,12 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param row the inserted or deleted row; null for another change, or if it is unknown
  * @param transaction the id of the change's transaction, or an empty text
  * @param logPosition ascends with the changes of one key, or is {@link #NO_POSITION}
+ * @param isKeyUpdate whether the change is the insert of a row whose key was updated
  */
-public record RowImage<V>(@Nullable V row, String transaction, long logPosition) {
+public record RowImage<V>(
+    @Nullable V row, String transaction, long logPosition, boolean isKeyUpdate) {
   public static final long NO_POSITION = -1;
 
   public RowImage(V row, String transaction) {
     this(row, transaction, NO_POSITION);
+  }
+
+  public RowImage(@Nullable V row, String transaction, long logPosition) {
+    this(row, transaction, logPosition, false);
+  }
+
+  public RowImage<V> markKeyUpdate() {
+    return new RowImage<>(row, transaction, logPosition, true);
   }
 
   /** Returns a change that equals {@code change}, and has this image. */

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record RowOrigin(long logPosition, @Nullable Overwrite overwrite) {
   static final RowOrigin UNKNOWN = new RowOrigin(RowImage.NO_POSITION, null);
 
-  /** Tells the deletion of a row from a tombstone whose key was never seen with one. */
-  static final RowOrigin DELETED = new RowOrigin(0, null);
+  /** That of a tombstone whose key was never seen with a row. */
+  static final RowOrigin NO_ROW = new RowOrigin(0, null);
 
   /** The {@link Overwrite#oldChecksum} of an insert that is known to be no repeat. */
   private static final int ANY_ROW = -1;
@@ -36,13 +36,20 @@ public record RowOrigin(long logPosition, @Nullable Overwrite overwrite) {
   RowOrigin applyWrite(RowImage<?> image, IntSupplier oldChecksum, IntSupplier newChecksum) {
     Overwrite certain = new Overwrite(image.transaction(), ANY_ROW);
     boolean isInsert = image.row() != null;
-    if (certain.equals(overwrite) || (isInsert && image.logPosition() > logPosition))
+    if (certain.equals(overwrite) || (isInsert && isNewInsert(image)))
       return new RowOrigin(image.logPosition(), certain);
     if (!isInsert) return createFirst(image);
     int checksum = oldChecksum.getAsInt();
     return new RowOrigin(
         image.logPosition(),
         checksum == newChecksum.getAsInt() ? null : new Overwrite(image.transaction(), checksum));
+  }
+
+  /** Without this row's position, only a key update is more likely to be new than repeated. */
+  private boolean isNewInsert(RowImage<?> image) {
+    return logPosition == RowImage.NO_POSITION
+        ? image.isKeyUpdate()
+        : image.logPosition() > logPosition;
   }
 
   /** Returns whether the key still has a row in the database after the delete {@code image}. */

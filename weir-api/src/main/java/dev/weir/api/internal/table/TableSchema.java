@@ -163,7 +163,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     if (image == null
         || previous == null
         || !previous.origin().hasRowAfterDelete(image, () -> computeChecksum(image.row())))
-      return hasHadRow(previous) ? RowOrigin.DELETED : RowOrigin.UNKNOWN;
+      return hasHadRow(previous) ? RowOrigin.UNKNOWN : RowOrigin.NO_ROW;
     throw new JobHaltedException(
         ("Job halted before partition=%s/%d offset=%d: the record deletes a key that its transaction has inserted over another row, as with a deferrable primary key, so the input has lost one of the two rows."
                 + " Take a new snapshot into an empty topic, read it in a new job or under a new table name, and make the key NOT DEFERRABLE.")
@@ -171,7 +171,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
   }
 
   private static boolean hasHadRow(@Nullable StoredRow<?> stored) {
-    return stored != null && (stored.row() != null || stored.origin().equals(RowOrigin.DELETED));
+    return stored != null && (stored.row() != null || !stored.origin().equals(RowOrigin.NO_ROW));
   }
 
   private int computeChecksum(@Nullable V row) {
@@ -224,6 +224,7 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     if (row == null && image.row() != null) rowCodec.writeValue(image.row(), output);
     output.writeString(image.transaction());
     output.writeVarLong(image.logPosition() + 1);
+    output.writeByte(image.isKeyUpdate() ? 1 : 0);
   }
 
   TableUpdate<K, V> readUpdate(BinaryInput input) {
@@ -237,7 +238,8 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     RowImage<V> image =
         imageTag == 0
             ? null
-            : new RowImage<>(imageRow, input.readString(), input.readVarLong() - 1);
+            : new RowImage<>(
+                imageRow, input.readString(), input.readVarLong() - 1, input.readByte() != 0);
     return new TableUpdate<>(kind, key, row, generation, gapOffset, image);
   }
 

@@ -40,6 +40,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
 
 /** Checks the cursor against logs that the library's own writer has built. */
 final class BatchChunkTest {
@@ -200,6 +201,29 @@ final class BatchChunkTest {
           .setRecords(MemoryRecords.readableRecords(response.slice()))
           .setAbortedTransactions(aborts);
     }
+  }
+
+  @Test
+  void refusesFirstBatchThatOverlapsAnotherOne() {
+    ReadPosition position = createPosition(0, Long.MAX_VALUE);
+    BatchRange first =
+        BatchRange.scanBatches(createBatch(0, "first"), position, new AbortedTransactions(null));
+    position.advanceOffset(1, first.lastBatch());
+    assertThat(
+            BatchRange.scanBatches(createBatch(0, "first"), position, new AbortedTransactions(null))
+                .nextOffset())
+        .isEqualTo(2);
+    position.advanceOffset(2, first.lastBatch());
+    assertThatThrownBy(
+            () ->
+                BatchRange.scanBatches(
+                    createBatch(1, "second"), position, new AbortedTransactions(null)))
+        .hasMessageContaining("overlaps the previous batch");
+  }
+
+  private static ByteBuffer createBatch(long baseOffset, String value) {
+    SimpleRecord record = new SimpleRecord(0, value.getBytes(UTF_8));
+    return MemoryRecords.withRecords(baseOffset, Compression.NONE, record, record).buffer();
   }
 
   @Property(tries = 300, seed = "1")
