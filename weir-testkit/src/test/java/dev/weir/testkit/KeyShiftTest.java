@@ -84,6 +84,19 @@ final class KeyShiftTest {
     assertThat(runJob(form, changes).getRows("rows")).hasSize(1);
   }
 
+  /** Debezium fills the columns of a delete that are outside the replica identity. */
+  @ParameterizedTest
+  @EnumSource
+  void acceptsRepeatOverRowThatEqualsFillerValues(Form form) {
+    List<TableChange<Long, Item>> changes =
+        List.of(
+            createInsert("", "2", 20),
+            createInsert("a", "1", 10),
+            createDelete("", "1", 11),
+            createInsert("", "2", 20));
+    assertThat(runJob(form, changes).getRows("rows")).hasSize(1);
+  }
+
   private static TableChange<Long, Item> createInsert(
       String note, String transaction, long position) {
     return new RowImage<>(new Item(note), transaction, position)

@@ -38,7 +38,7 @@ public record RowOrigin(long logPosition, @Nullable Overwrite overwrite) {
     boolean isInsert = image.row() != null;
     if (certain.equals(overwrite) || (isInsert && isNewInsert(image)))
       return new RowOrigin(image.logPosition(), certain);
-    if (!isInsert) return createFirst(image);
+    if (!isInsert || isRepeat(image)) return createFirst(image);
     int checksum = oldChecksum.getAsInt();
     return new RowOrigin(
         image.logPosition(),
@@ -50,6 +50,13 @@ public record RowOrigin(long logPosition, @Nullable Overwrite overwrite) {
     return logPosition == RowImage.NO_POSITION
         ? image.isKeyUpdate()
         : image.logPosition() > logPosition;
+  }
+
+  /** Another transaction may update the old row between a key update and its commit. */
+  private boolean isRepeat(RowImage<?> image) {
+    return image.logPosition() != RowImage.NO_POSITION
+        && image.logPosition() < logPosition
+        && !image.isKeyUpdate();
   }
 
   /** Returns whether the key still has a row in the database after the delete {@code image}. */
