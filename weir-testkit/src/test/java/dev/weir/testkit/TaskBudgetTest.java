@@ -1,4 +1,5 @@
 package dev.weir.testkit;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,6 +91,37 @@ final class TaskBudgetTest {
     assertThat(result.getRows("rows")).hasSize(90_000);
     // The share is about 320 KiB, and a group takes 48 bytes.
     assertThat(maxHeldCount).isLessThan(7000);
+  }
+
+  /** One share has room for 1,024 groups. */
+  @Test
+  void mergesMoreGroupsThanFitIntoOneShare() {
+    int keyCount = 3000;
+    AtomicLong encodedCount = new AtomicLong();
+    Codec<Long> keyCodec =
+        Codecs.createCodec(
+            "counted-long",
+            (key, output) -> {
+              encodedCount.incrementAndGet();
+              output.writeLong(key);
+            },
+            BinaryInput::readLong);
+
+    JobResult result =
+        runJob(
+            100 * keyCount,
+            30,
+            keys -> {
+              var counts =
+                  keys.windowByKey(
+                          key -> key % keyCount, keyCodec, _ -> 0, Windows.ofTumbling(Duration.ofDays(1)))
+                      .aggregateRecords("count", Aggregates.countRecords(), (_, _, count) -> count);
+              counts.discardLateRecords();
+              return counts;
+            });
+
+    assertThat(result.getRows("rows")).hasSize(keyCount);
+    assertThat(encodedCount).hasValueLessThan(30L * keyCount);
   }
 
   private final class CountingSummation implements Summation<Long> {

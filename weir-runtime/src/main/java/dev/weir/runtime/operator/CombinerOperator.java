@@ -18,6 +18,9 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
    */
   private static final int BYTES_PER_SLOT = 8 + 64;
 
+  /** Other buffers can spill, but a table with too few slots merges nothing. */
+  private static final int MAX_SHARE_COUNT = 8;
+
   private final Combiner<T> combiner;
   private final @Nullable RecordSizeSampler<T> sampler;
   private final GroupOrigins origins;
@@ -41,7 +44,7 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
       BufferBudget budget,
       NewGroupLimit newGroupLimit,
       @Nullable RecordSizeSampler<T> sampler) {
-    super(node.name(), position, consumer, budget, newGroupLimit, BYTES_PER_SLOT);
+    super(node.name(), position, consumer, budget, newGroupLimit, BYTES_PER_SLOT, MAX_SHARE_COUNT);
     combiner = node.combiner();
     this.sampler = sampler;
     origins = new GroupOrigins(position);
@@ -51,7 +54,10 @@ public final class CombinerOperator<T> extends GroupingOperator<T> {
   public void processRecord(T record) {
     boolean isFull;
     try {
-      isFull = sampler == null ? runLength == RUN_LENGTH - 1 : sampler.addRecord(record);
+      isFull =
+          sampler == null
+              ? runLength == RUN_LENGTH - 1
+              : sampler.addRecord(record) && sampler.getByteCount() > getLimitBytes();
     } catch (Exception exception) {
       throw OperatorException.attributeTo(name, exception);
     }

@@ -25,6 +25,8 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   private final BufferBudget budget;
   private final NewGroupLimit newGroupLimit;
   private final int bytesPerSlot;
+  private final int maxShareCount;
+  private int shareCount = 1;
 
   /** The number of records that are not merged yet. */
   int runLength;
@@ -33,14 +35,19 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   private int groupCount;
   private long lowestWatermark = Long.MAX_VALUE;
 
-  /** {@code bytesPerSlot} is the heap that a full table takes, divided by its slots. */
+  /**
+   * {@code bytesPerSlot} is the heap that a full table takes, divided by its slots. A table that
+   * overflows takes further shares of the budget, up to {@code maxShareCount}.
+   */
   GroupingOperator(
       String name,
       RecordPosition position,
       Operator<Object> consumer,
       BufferBudget budget,
       NewGroupLimit newGroupLimit,
-      int bytesPerSlot) {
+      int bytesPerSlot,
+      int maxShareCount) {
+    this.maxShareCount = maxShareCount;
     this.newGroupLimit = newGroupLimit;
     this.budget = budget;
     this.bytesPerSlot = bytesPerSlot;
@@ -69,6 +76,12 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
   final void countNewGroup(int hash) {
     boolean exceedsLimit = newGroupLimit.addGroup(hash);
     if (++groupCount > slotCount / SLOTS_PER_GROUP) {
+      while (slotCount < MAX_SLOT_COUNT
+          && computeMaxSlotCount() <= slotCount
+          && shareCount < maxShareCount) {
+        budget.registerBuffer();
+        shareCount++;
+      }
       slotCount = Math.min(slotCount * 4, computeMaxSlotCount());
       emitTable();
     } else if (exceedsLimit) {
@@ -76,8 +89,12 @@ public abstract sealed class GroupingOperator<T> implements Operator<T>
     }
   }
 
+  final long getLimitBytes() {
+    return shareCount * budget.getShareBytes();
+  }
+
   private int computeMaxSlotCount() {
-    long fittingCount = Long.highestOneBit(budget.getShareBytes() / bytesPerSlot);
+    long fittingCount = Long.highestOneBit(getLimitBytes() / bytesPerSlot);
     return Math.clamp(fittingCount, INITIAL_SLOT_COUNT, MAX_SLOT_COUNT);
   }
 

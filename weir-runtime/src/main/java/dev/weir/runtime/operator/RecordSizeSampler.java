@@ -25,7 +25,7 @@ public final class RecordSizeSampler<T> {
     this.budget = budget;
   }
 
-  /** Counts {@code record}, and returns whether the records exceed the buffer's share. */
+  /** Counts {@code record}, and returns whether {@link #getByteCount} has changed. */
   boolean addRecord(T record) {
     if (--remainingCount > 0) return false;
     writeRecord(partitioning, record);
@@ -36,7 +36,11 @@ public final class RecordSizeSampler<T> {
     stride = 1 + Math.min(strideSeed >>> (Integer.SIZE - STRIDE_BITS), maxStride);
     remainingCount = stride;
     output = RecordBuffers.recycleBuffer(output);
-    return byteCount > budget.getShareBytes();
+    return true;
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   /** A record codec may leave out the key, which a record retains all the same. */

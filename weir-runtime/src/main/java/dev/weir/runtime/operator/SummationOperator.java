@@ -31,7 +31,14 @@ public final class SummationOperator<T> extends GroupingOperator<T> {
       Operator<Object> consumer,
       BufferBudget budget,
       NewGroupLimit newGroupLimit) {
-    super(node.name(), position, consumer, budget, newGroupLimit, Integer.BYTES + Long.BYTES);
+    super(
+        node.name(),
+        position,
+        consumer,
+        budget,
+        newGroupLimit,
+        Integer.BYTES + Long.BYTES,
+        /* maxShareCount= */ 1);
     summation = node.summation();
   }
 
