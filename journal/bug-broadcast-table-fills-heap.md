@@ -12,6 +12,10 @@
 - It halted another job on the worker, a job under `-XX:+DisableExplicitGC`, and a table of Japanese text, which is larger when encoded.
 - Several smaller tables still ended the process.
 
-**Open.** Untried: encoding rows only once the measured heap is short. A halt at an estimated size would refuse jobs that run.
+**Fix.** A replica holds each row encoded, and its decoded form through a soft reference from the first look-up on. The garbage collector thus decides when the heap is short, and a table that fits stays decoded.
+What cannot be freed is counted exactly, for all tables of the job. Above half of the heap, which is more than a job may declare, the job halts with that limit.
 
-**Test.** The expected failure `files/broadcast-table-fills-heap`.
+**Cost.** Each row's encoding, and one more decoding. A table that does not fit decoded causes frequent full collections.
+Keeping the decoded rows during the load was tried first: the original case then took 42 s on a loaded machine.
+
+**Test.** `BroadcastHeapTest`; the case was `files/broadcast-table-fills-heap`.

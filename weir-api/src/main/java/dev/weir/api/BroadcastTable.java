@@ -5,7 +5,6 @@ import dev.weir.api.graph.Port;
 import dev.weir.api.internal.table.BroadcastOperators;
 import dev.weir.api.internal.table.TableFunction;
 import dev.weir.api.internal.table.TableSchema;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,6 @@ public final class BroadcastTable<K, V> extends Table<K, V> {
 
   /** Visits all rows in an unspecified order. */
   public void forEachRow(KeyedContext<?, ?> context, BiConsumer<? super K, ? super V> action) {
-    for (TableChange<K, V> entry :
-        TableFunction.getReader(context, schema).getBroadcastRows(schema, context))
-      action.accept(entry.key(), Objects.requireNonNull(entry.row()));
+    TableFunction.getReader(context, schema).forEachBroadcastRow(schema, context, action);
   }
 }

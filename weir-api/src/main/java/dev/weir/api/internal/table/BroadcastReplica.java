@@ -1,11 +1,14 @@
 package dev.weir.api.internal.table;
 
+import dev.weir.api.JobHaltedException;
 import dev.weir.api.TableChange;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * change in a checkpoint copies the map, and the versions share their rows.
  *
  * <p>Invariant: a version is read only in later checkpoints than the one that wrote it. The barrier
- * between them passes from the writer to each reader, so no map is read while it changes.
+ * between them passes from the writer to each reader, so no map is read while its keys change. A
+ * reader only replaces an encoded row by its decoded form, which other threads need not see.
  */
 public final class BroadcastReplica<K, V> {
   /** Readers are in the writer's checkpoint or the previous one, and need the version before. */
@@ -23,15 +27,21 @@ public final class BroadcastReplica<K, V> {
 
   private record Version<K, V>(
       long checkpoint,
-      Map<Object, TableChange<K, V>> entriesByKey,
+      Map<Object, BroadcastRow<K, V>> entriesByKey,
       Map<Object, UnknownRow<K>> unknownRowsByKey) {}
 
   private final TableSchema<K, V> schema;
+  private final AtomicLong retainedBytes;
+  private final long maxRetainedBytes;
 
   /** The newest is first. */
   private volatile List<Version<K, V>> versions = List.of(new Version<>(-1, Map.of(), Map.of()));
 
-  public BroadcastReplica(TableSchema<K, V> schema) {
+  /** All tables of a job on a worker share {@code retainedBytes}. */
+  public BroadcastReplica(
+      TableSchema<K, V> schema, AtomicLong retainedBytes, long maxRetainedBytes) {
+    this.retainedBytes = retainedBytes;
+    this.maxRetainedBytes = maxRetainedBytes;
     this.schema = schema;
   }
 
@@ -48,7 +58,21 @@ public final class BroadcastReplica<K, V> {
     }
     Version<K, V> version = versions.getFirst();
     Object lookupKey = schema.createLookupKey(change.key());
-    version.entriesByKey().compute(lookupKey, (_, _) -> change.row() == null ? null : change);
+    V row = change.row();
+    BroadcastRow<K, V> previous;
+    if (row == null) {
+      previous = version.entriesByKey().remove(lookupKey);
+    } else {
+      BroadcastRow<K, V> entry = BroadcastRow.encodeRow(change.key(), row, schema.rowCodec());
+      previous = version.entriesByKey().put(lookupKey, entry);
+      retainedBytes.addAndGet(entry.countRetainedBytes());
+    }
+    if (previous != null) retainedBytes.addAndGet(-previous.countRetainedBytes());
+    if (retainedBytes.get() > maxRetainedBytes) {
+      throw new JobHaltedException(
+          "The broadcast table %s exceeds its limit of half of a worker's heap, %d MiB for all of the job's tables. Raise -Xmx in the workers' WEIR_JAVA_OPTIONS, or resume with a job that reads a keyed table with a new name."
+              .formatted(schema.name(), maxRetainedBytes >> 20));
+    }
     version
         .unknownRowsByKey()
         .compute(
@@ -60,17 +84,33 @@ public final class BroadcastReplica<K, V> {
   @Nullable V getRow(K key, long checkpoint) {
     Version<K, V> version = getVersion(checkpoint);
     Object lookupKey = schema.createLookupKey(key);
-    TableChange<K, V> entry = version.entriesByKey().get(lookupKey);
-    if (entry != null) return entry.row();
+    BroadcastRow<K, V> entry = version.entriesByKey().get(lookupKey);
+    if (entry != null) return loadRow(version, lookupKey, entry);
     checkRowKnown(version.unknownRowsByKey().get(lookupKey));
     return null;
   }
 
   /** Halts the job if any row is unknown. */
-  Collection<TableChange<K, V>> getRows(long checkpoint) {
+  void checkAllRowsKnown(long checkpoint) {
+    getVersion(checkpoint).unknownRowsByKey().values().forEach(this::checkRowKnown);
+  }
+
+  void forEachRow(long checkpoint, BiConsumer<? super K, ? super V> action) {
     Version<K, V> version = getVersion(checkpoint);
-    version.unknownRowsByKey().values().forEach(this::checkRowKnown);
-    return version.entriesByKey().values();
+    for (Map.Entry<Object, BroadcastRow<K, V>> entry : version.entriesByKey().entrySet()) {
+      BroadcastRow<K, V> row = entry.getValue();
+      action.accept(row.getKey(), loadRow(version, entry.getKey(), row));
+    }
+  }
+
+  private V loadRow(Version<K, V> version, Object lookupKey, BroadcastRow<K, V> entry) {
+    V row = entry.get();
+    if (row != null) return row;
+    V decodedRow = entry.decodeRow(schema.rowCodec());
+    BroadcastRow<K, V> replacement = entry.withRow(decodedRow);
+    VarHandle.releaseFence(); // A thread that sees the replacement must see all of its row.
+    version.entriesByKey().replace(lookupKey, replacement);
+    return decodedRow;
   }
 
   private void checkRowKnown(@Nullable UnknownRow<K> unknownRow) {

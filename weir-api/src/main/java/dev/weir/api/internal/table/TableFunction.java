@@ -4,13 +4,12 @@ import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
 import dev.weir.api.KeyedContext;
 import dev.weir.api.KeyedFunction;
-import dev.weir.api.TableChange;
 import dev.weir.api.internal.FunctionWrapper;
 import dev.weir.api.state.StateRegistry;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Wraps a keyed function that reads tables: it applies their changes and serves its lookups. */
@@ -81,13 +80,18 @@ public final class TableFunction<K, T, R>
     }
   }
 
-  public <L, V> Collection<TableChange<L, V>> getBroadcastRows(
-      TableSchema<L, V> schema, KeyedContext<?, ?> context) {
+  public <L, V> void forEachBroadcastRow(
+      TableSchema<L, V> schema,
+      KeyedContext<?, ?> context,
+      BiConsumer<? super L, ? super V> action) {
+    BroadcastReplica<L, V> replica = getReplica(schema);
+    long checkpoint = getRuntime().getCheckpoint();
     try {
-      return getReplica(schema).getRows(getRuntime().getCheckpoint());
+      replica.checkAllRowsKnown(checkpoint);
     } catch (JobHaltedException halt) {
       throw recordHalt(halt, context);
     }
+    replica.forEachRow(checkpoint, action);
   }
 
   private static JobHaltedException recordHalt(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The reference tables of one attempt on one worker. Thread-safe.
@@ -18,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class WorkerTables {
   private final Map<String, BroadcastReplica<?, ?>> replicasByName = new ConcurrentHashMap<>();
   private final Map<String, RereadHistory> generationsByPartitionName = new ConcurrentHashMap<>();
+  private final AtomicLong retainedBytes = new AtomicLong();
   private final boolean hasTables;
   private volatile long lastLoadCheckpoint;
 
@@ -64,6 +66,10 @@ public final class WorkerTables {
   @SuppressWarnings("unchecked") // A name identifies one table of the job.
   <K, V> BroadcastReplica<K, V> getReplica(TableSchema<K, V> schema) {
     return (BroadcastReplica<K, V>)
-        replicasByName.computeIfAbsent(schema.name(), _ -> new BroadcastReplica<>(schema));
+        replicasByName.computeIfAbsent(
+            schema.name(),
+            _ ->
+                new BroadcastReplica<>(
+                    schema, retainedBytes, Runtime.getRuntime().maxMemory() / 2));
   }
 }
