@@ -12,6 +12,7 @@
 
 **Cannot be known.** An overwrite that keeps a row of the last commit and drops older ones equals a deliberate `DELETE`, and is accepted as one.
 With copy-on-write, `DELETE FROM t WHERE p` and `INSERT OVERWRITE t SELECT * FROM t WHERE NOT p` both commit one `overwrite` snapshot, which removes files and adds their remaining rows. If each file has a matching row, the two have the same files and rows.
+An overwrite without rows is even recorded as a `delete` (`BaseOverwriteFiles.operation`), like that of a retention rule which matches all rows.
 Only the user's intent differs, so a rule that halts at one halts at the other, which is the first attempt below. `limits/iceberg-overwrite-keeps-last-commit` is expected to fail.
 
 **First attempt.** It halted at any delete, and at an expired grandparent. An independent retest did both with ordinary retention and nightly maintenance.

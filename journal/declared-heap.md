@@ -22,7 +22,11 @@ Half of the heap, where the planner allowed five sixths, leaves room for the loa
 **Parameter tables.** Their limit follows from a worker's whole heap, and the leader does not know their size. A worker that reports that limit, in a preload or a restore, gets no tasks of that version, and neither does a smaller one.
 The job used to halt there. Relying on the preloads alone fails at a change of leader, which deploys before they end.
 
-**Cost.** Nothing enforces a reservation: a job with many functions or large objects must declare more. The buffers of `HeapBudget` do not shrink for reservations, so the heap can still fill if both are at their limits.
+**Buffers shrink.** The limits of staged output and of the table cache, which are 54% of the divided heap, fall by what the worker's jobs declare above the default, to at least an eighth.
+Kafka's buffers stay, because their size decides which batches can be read. A job that retained 60 MiB of 128 MiB finished in 17 s instead of 44 s, in one run each on a loaded machine; the earlier code did not run out of heap there.
+
+**Cost.** A job that declares much has smaller checkpoints. Nothing enforces a reservation (`limits/job-exceeds-declared-heap`), and no way to do so in one JVM was built:
+HotSpot counts allocations by thread, and not what is retained; a job's arrays and collections belong to no class loader; and [a halt at low free heap](bug-broadcast-table-fills-heap.md) hit the wrong job.
 Jobs of earlier revisions reserve nothing until their next resume, upgrade or rescale, so that all of them continue.
 
 **Tests.** `HeapReservationTest` in the simulator; `JobMemoryTest` and `ParameterLimitTest` on real processes.

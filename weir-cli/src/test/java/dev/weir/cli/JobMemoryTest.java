@@ -10,8 +10,11 @@ import dev.weir.cli.testing.Weir;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +48,36 @@ class JobMemoryTest extends ProcessTest {
         rowCount += Files.readAllLines(file).size();
     }
     assertThat(rowCount).isEqualTo((long) fileCount * fileRowCount);
+  }
+
+  /** Staged output has a limit of 11 MiB without the declaration, and of 1.4 MiB with it. */
+  @Test
+  void stagesLessOutputBesideDeclaredHeap() throws Exception {
+    int rowCount = 20_000;
+    CountingJobFiles.writeJar(directory, CopyJob.class, "copy.jar", "CopyJob");
+    Random random = new Random(1);
+    byte[] padding = new byte[750];
+    List<String> lines = new ArrayList<>(List.of("index,padding"));
+    for (int index = 0; index < rowCount; index++) {
+      random.nextBytes(padding);
+      lines.add(index + "," + Base64.getEncoder().encodeToString(padding));
+    }
+    Files.write(directory.resolve("input.csv"), lines);
+    weir.addEnvironment(Map.of("WEIR_JAVA_OPTIONS", "-Xms64m -Xmx128m -XX:ActiveProcessorCount=2"));
+
+    weir.runCommand(
+        "run copy --jar copy.jar --input input.csv --output output --directory state"
+            + " --parallelism 1 --checkpoint-interval 1m --job-memory 60m");
+
+    Map<Path, Integer> rowCountsByCheckpoint = new HashMap<>();
+    try (Stream<Path> files = Files.walk(output)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).toList())
+        rowCountsByCheckpoint.merge(
+            file.getParent(), Files.readAllLines(file).size(), Integer::sum);
+    }
+    assertThat(rowCountsByCheckpoint.values().stream().mapToInt(count -> count).sum())
+        .isEqualTo(rowCount);
+    assertThat(rowCountsByCheckpoint.values()).allMatch(count -> count < 5000);
   }
 
   @Test

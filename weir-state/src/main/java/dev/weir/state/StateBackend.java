@@ -46,6 +46,9 @@ public interface StateBackend extends AutoCloseable {
     return 0;
   }
 
+  /** Limits the caches on the heap to {@code fraction} of their usual size. */
+  default void scaleHeapCaches(double fraction) {}
+
   default StateUsage measureUsage() {
     return StateUsage.NONE;
   }

@@ -138,6 +138,11 @@ public final class TieredStateBackend implements StateBackend {
   }
 
   @Override
+  public void scaleHeapCaches(double fraction) {
+    resources.tableCache().scaleLimit(fraction);
+  }
+
+  @Override
   public StateUsage measureUsage() {
     return new StateUsage(
         getNativeByteCount(),

@@ -1,5 +1,4 @@
 package dev.weir.testkit;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.weir.api.codec.Codecs;
 import dev.weir.api.window.Windows;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -114,7 +114,10 @@ final class TaskBudgetTest {
             keys -> {
               var counts =
                   keys.windowByKey(
-                          key -> key % keyCount, keyCodec, _ -> 0, Windows.ofTumbling(Duration.ofDays(1)))
+                          key -> key % keyCount,
+                          keyCodec,
+                          _ -> 0,
+                          Windows.ofTumbling(Duration.ofDays(1)))
                       .aggregateRecords("count", Aggregates.countRecords(), (_, _, count) -> count);
               counts.discardLateRecords();
               return counts;

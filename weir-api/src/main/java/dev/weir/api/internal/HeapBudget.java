@@ -36,6 +36,7 @@ public enum HeapBudget {
   FILE_BUFFERS(32, 1);
 
   private static final long RESERVED_BYTES = 32 << 20;
+  private static final double MIN_SCALE = 0.125;
 
   private final int divisor;
   private final double peakFactor;
@@ -52,8 +53,24 @@ public enum HeapBudget {
 
   /** Returns the heap of this process without its reserve. */
   static long getDividedBytes() {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    return subtractReserve(Runtime.getRuntime().maxMemory());
+  }
+
+  private static long subtractReserve(long heapBytes) {
     return Math.max(heapBytes - RESERVED_BYTES, heapBytes / 2);
+  }
+
+  /**
+   * Returns the fraction of their limits that {@link #STAGED_OUTPUT} and {@link #TABLE_CACHE} keep,
+   * if jobs need {@code declaredBytes} for their own objects. The other limits decide which records
+   * and files are valid, or are small.
+   */
+  public static double computeScale(long heapBytes, long declaredBytes) {
+    double scaledBytes =
+        (double) subtractReserve(heapBytes)
+            * (STAGED_OUTPUT.peakFactor / STAGED_OUTPUT.divisor
+                + TABLE_CACHE.peakFactor / TABLE_CACHE.divisor);
+    return Math.max(MIN_SCALE, 1 - (double) declaredBytes / scaledBytes);
   }
 
   /** Returns the most that this use holds at once. */

@@ -1,5 +1,6 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.api.internal.HeapBudget;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
@@ -321,8 +322,14 @@ public final class Worker implements AutoCloseable {
   /** A job whose sink is down fills its limit, so the jobs share one. */
   private void divideStagedOutputLimit() {
     List<WorkerAttempt> attempts = listAttempts();
+    double scale =
+        HeapBudget.computeScale(
+            context.settings().heapBytes(),
+            attempts.stream().mapToLong(WorkerAttempt::countDeclaredBytes).sum());
+    context.stateBackend().scaleHeapCaches(scale);
+    long limitBytes = (long) (scale * (double) context.settings().stagedOutputLimitBytes());
     for (WorkerAttempt attempt : attempts)
-      attempt.setStagedLimitBytes(context.settings().stagedOutputLimitBytes() / attempts.size());
+      attempt.setStagedLimitBytes(limitBytes / attempts.size());
   }
 
   private void cancelAttempt(Command.Cancel command) {

@@ -10,6 +10,7 @@ import dev.weir.runtime.collection.ObjectTracker;
 import dev.weir.runtime.concurrent.EventLoop;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.exchange.Exchange;
 import dev.weir.runtime.exchange.ExchangeLayout;
 import dev.weir.runtime.exchange.ExchangeMessage;
@@ -167,6 +168,12 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
 
   List<WorkerAddress> getPeers() {
     return peers;
+  }
+
+  /** The heap's reserve has room for the default of {@code --job-memory}. */
+  long countDeclaredBytes() {
+    long jobBytes = deployment.configuration().settings().jobMemoryBytes();
+    return Math.max(0, jobBytes - JobSettings.DEFAULT_JOB_MEMORY_BYTES);
   }
 
   void setStagedLimitBytes(long byteCount) {

@@ -16,14 +16,22 @@ public final class TableCache {
 
   private record BlockKey(Table table, int block) {}
 
-  private final long indexLimitBytes;
-  private final long blockLimitBytes;
+  private final long fullLimitBytes;
+  private volatile long indexLimitBytes;
+  private volatile long blockLimitBytes;
   private final SequencedMap<Table, TableIndex> indexes = new LinkedHashMap<>();
   private final SequencedMap<BlockKey, byte[]> blocks = new LinkedHashMap<>(16, 0.75f, true);
   private long indexBytes;
   private long blockBytes;
 
   public TableCache(long limitBytes) {
+    fullLimitBytes = limitBytes;
+    scaleLimit(1);
+  }
+
+  /** Sets the limit to {@code fraction} of the initial one. The next additions evict the excess. */
+  public synchronized void scaleLimit(double fraction) {
+    long limitBytes = (long) (fraction * (double) fullLimitBytes);
     blockLimitBytes = Math.min(limitBytes / 4, MAX_BLOCK_BYTES);
     indexLimitBytes = limitBytes - blockLimitBytes;
   }
