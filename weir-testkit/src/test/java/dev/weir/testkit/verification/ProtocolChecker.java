@@ -52,6 +52,7 @@ final class ProtocolChecker {
     long startNanos;
     CheckpointManifest restorePoint;
     Placement placement;
+    boolean hasSavedLastCheckpoint;
     final Map<Long, Set<String>> acknowledgingNodesByCheckpoint = new HashMap<>();
   }
 
@@ -206,6 +207,13 @@ final class ProtocolChecker {
         epoch,
         nodes,
         attempt.placement);
+    // Only the last checkpoint may exceed a full backlog, so the engine's flag must be true.
+    checkThat(
+        !attempt.hasSavedLastCheckpoint,
+        "P4: checkpoint %d follows the last one of epoch %d",
+        checkpoint,
+        epoch);
+    attempt.hasSavedLastCheckpoint = lastCheckpoints.contains(checkpoint);
     savedCommits.add(manifest.createCommitRecord(epoch));
     if (sinksChecker != null) {
       sinksChecker.checkSave(manifest, lastCheckpoints.contains(manifest.checkpoint()));
