@@ -24,6 +24,11 @@ A cluster directory that has both stores, and `weir run`, keep nothing.
 
 **Tests.** `ColdStartTest`, and `stores/copied-zookeeper-shares-store`, which was deleted as undecidable and now passes.
 
+## A first sink that is down
+
+Two copies that each reach another sink share nothing else that could decide between them, so no timeout is safe, and the wait stays the default. Before, only dropping that sink ended it.
+`--drop-saved copy:others` now declares the missing fact for one start (`ColdStartTest.secondSinkContinuesAfterAColdStartOnceTheOnlyCopyIsDeclared`), and the status names it. A coordinator's flag was rejected, because a copy of a cluster has its flags too.
+
 ## Still open
 
 - A copy that is told to delete the job or an older savepoint, erases a key, or runs for over three days, deletes the original's objects. So does one that runs beside its original with a copy of the output.

@@ -87,7 +87,8 @@ public final class StateClient implements AutoCloseable {
       try {
         return recordAnswer(tryRead(query.getKeyHash(), target, tryNanos, deadlineNanos));
       } catch (ReadException failure) {
-        if (!HttpGetter.isTransient(failure)) throw failure;
+        if (!HttpGetter.isTransient(failure)
+            && !hasRouteChanged(failure, query.getKeyHash(), deadlineNanos)) throw failure;
         if (deadlineNanos - System.nanoTime() < 2 * RETRY_DELAY.toNanos())
           throw new ReadException(
               HttpURLConnection.HTTP_UNAVAILABLE, String.valueOf(failure.getMessage()));
@@ -97,6 +98,16 @@ public final class StateClient implements AutoCloseable {
       // Half of the remaining time stays for a try with the old routes.
       routes.refreshRoutes(deadlineNanos - (deadlineNanos - System.nanoTime()) / 2);
     }
+  }
+
+  /** A process of another cluster may have taken the address of the key's worker. */
+  private boolean hasRouteChanged(ReadException failure, long keyHash, long deadlineNanos)
+      throws IOException, InterruptedException {
+    if (failure.getStatus() != HttpURLConnection.HTTP_UNAUTHORIZED
+        && failure.getStatus() != HttpURLConnection.HTTP_NOT_FOUND) return false;
+    String url = routes.getRoutes(deadlineNanos).findWorkerUrl(keyHash);
+    routes.refreshRoutes(Math.min(deadlineNanos, System.nanoTime() + FIRST_TRY_TIMEOUT.toNanos()));
+    return !routes.getRoutes(deadlineNanos).findWorkerUrl(keyHash).equals(url);
   }
 
   private StateAnswer tryRead(long keyHash, String target, long tryNanos, long deadlineNanos)

@@ -91,7 +91,7 @@ public final class JobOptions {
       names = "--drop-saved",
       paramLabel = "NAME",
       description =
-          "Discard a saved source, function, FUNCTION/STATE or sink:NAME that the job no longer has, or the earlier rows of the upsert stream:NAME. May be repeated.")
+          "Discard a saved source, function, FUNCTION/STATE or sink:NAME that the job no longer has, or the earlier rows of the upsert stream:NAME. copy:others declares that no copy of the job's metadata runs. May be repeated.")
   private List<String> droppedNames = new ArrayList<>();
 
   @Mixin private final ChangeOptions changes = new ChangeOptions();

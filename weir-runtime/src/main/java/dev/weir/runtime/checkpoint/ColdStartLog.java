@@ -27,4 +27,9 @@ public record ColdStartLog(
   public ColdStartLog withStartCheckpoints(List<StartCheckpoint> newCheckpoints) {
     return new ColdStartLog(attemptTerm, startId, firstCheckpoint, newCheckpoints);
   }
+
+  /** Ends the order of the sinks, and keeps the attempts of {@code term} from being cold starts. */
+  public ColdStartLog declareOnlyCopy(long term) {
+    return new ColdStartLog(term, startId, 0, startCheckpoints);
+  }
 }

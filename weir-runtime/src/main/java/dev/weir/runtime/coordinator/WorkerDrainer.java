@@ -5,15 +5,11 @@ import dev.weir.runtime.coordinator.context.LeaderContext;
 import dev.weir.runtime.coordinator.job.JobController;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Timeouts;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Moves all tasks off a worker on request. Runs in the leader's event loop. */
 final class WorkerDrainer {
-  /** For this long after the start of a term, a healthy worker may still be connecting. */
-  private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(10);
-
   private final LeaderContext context;
   private final JobRegistry jobs;
   private final long startNanos;
@@ -29,7 +25,7 @@ final class WorkerDrainer {
     try {
       return startDrain(name);
     } catch (RequestException refusal) {
-      if (context.getMillisSince(startNanos) >= RECONNECTION_TIMEOUT.toMillis()) throw refusal;
+      if (context.getMillisSince(startNanos) >= Timeouts.RECONNECTION.toMillis()) throw refusal;
       CompletableFuture<Void> delay = new CompletableFuture<>();
       context.loop().scheduleEvent(Timeouts.TICK, () -> delay.complete(null));
       return delay.thenCompose(_ -> drainWorker(name));

@@ -19,6 +19,9 @@ public final class Timeouts {
   /** The longest time that a stopping process takes to hand its work over. */
   public static final Duration SHUTDOWN = Duration.ofSeconds(10);
 
+  /** For this long after the start of a term, a healthy worker may still be connecting. */
+  public static final Duration RECONNECTION = Duration.ofSeconds(10);
+
   private Timeouts() {}
 
   public static int countTicks(Duration duration) {

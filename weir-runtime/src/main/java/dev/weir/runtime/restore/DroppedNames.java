@@ -14,12 +14,15 @@ import java.util.stream.Stream;
 /**
  * What one command gives up: a saved source or function, a {@code FUNCTION/STATE}, the unpublished
  * rows of a {@code sink:NAME}, the earlier rows of an upsert {@code stream:NAME}, or the saved
- * value of a {@code flag:NAME}.
+ * value of a {@code flag:NAME}, or {@link #OTHER_COPIES}.
  */
 public record DroppedNames(Set<String> names) {
   public static final String SINK_PREFIX = "sink:";
   public static final String STREAM_PREFIX = "stream:";
   public static final String FLAG_PREFIX = "flag:";
+
+  /** Declares that no copy of the job's metadata runs, which ends the wait of a cold start. */
+  public static final String OTHER_COPIES = "copy:others";
 
   /** The one flag of a command, and not of its job, that can be unset. */
   public static final String JAR_FLAG = "jar";

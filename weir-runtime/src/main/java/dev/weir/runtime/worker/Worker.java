@@ -256,7 +256,9 @@ public final class Worker implements AutoCloseable {
     findAttempt(attemptsByJobId, id)
         .ifPresent(
             attempt -> {
-              retiredByJobId.put(id.jobId(), attempt);
+              // The cancel of an earlier retired attempt follows this command.
+              Optional.ofNullable(retiredByJobId.put(id.jobId(), attempt))
+                  .ifPresent(WorkerAttempt::cancel);
               attemptsByJobId.remove(id.jobId());
               attempt.retireTasks(successor, command.keepsSession());
             });

@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start of all processes may be that of a copy of the metadata. A failover never is. */
 final class ColdStartTest {
@@ -194,6 +196,32 @@ final class ColdStartTest {
                   .withDroppedNames(List.of("sink:default"));
           run.sendRequest(control -> control.upgradeJob(upgrade).thenApply(_ -> true));
           long checkpoint = getLastCheckpoint(secondSink);
+          run.sleepFor(DELAY);
+
+          assertThat(getLastCheckpoint(secondSink)).isGreaterThan(checkpoint + 10);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void secondSinkContinuesAfterAColdStartOnceTheOnlyCopyIsDeclared(boolean isRunning) {
+    run.runScript(
+        () -> {
+          startJobWithTwoSinks();
+          firstSink.setRefusesCommits(true);
+          JobSubmission submission =
+              run.sendRequest(control -> control.getSubmission(TWO_SINK_JOB))
+                  .withDroppedNames(List.of("copy:others"));
+          if (!isRunning)
+            run.sendRequest(control -> control.cancelJob(TWO_SINK_JOB).thenApply(_ -> true));
+          startCopy(run.createCopy());
+          long checkpoint = getLastCheckpoint(secondSink);
+          assertThat(checkpoint).isLessThanOrEqualTo(getLastCheckpoint(firstSink) + 2);
+
+          run.sendRequest(
+              control ->
+                  (isRunning ? control.upgradeJob(submission) : control.submitJob(submission))
+                      .thenApply(_ -> true));
           run.sleepFor(DELAY);
 
           assertThat(getLastCheckpoint(secondSink)).isGreaterThan(checkpoint + 10);

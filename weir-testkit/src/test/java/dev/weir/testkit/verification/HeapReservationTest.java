@@ -238,6 +238,23 @@ final class HeapReservationTest {
         });
   }
 
+  @Test
+  void checksRescaleThatPrecedesTheWorkersOfANewLeader() {
+    runWithCapacities(
+        List.of(32),
+        () -> {
+          submitJob(JOB_NAME, 8, 1);
+          run.cluster.pauseNode("worker0", Duration.ofSeconds(6));
+          run.cluster.crashNode(run.getLeaderName(), Duration.ofDays(1).toNanos());
+          run.sleepFor(Duration.ofSeconds(4));
+          assertThat(run.client.findStatus().orElseThrow().workers()).isEmpty();
+
+          assertThatThrownBy(() -> run.sendRequest(control -> control.rescaleJob(JOB_NAME, 200)))
+              .hasMessageContaining("Lower --parallelism");
+          assertPublishes(JOB_NAME);
+        });
+  }
+
   /** A worker's capacity, in MiB, is half of its heap. */
   private void runWithCapacities(List<Integer> capacities, Runnable script) {
     run = new CopyingCluster(capacities.size());

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -231,6 +232,44 @@ final class HungResourceTest {
 
           assertThat(run.getLeaderName().equals(leader)).isEqualTo(!isCutPermanent);
           if (isCutPermanent) run.waitForRows(ROW_COUNT);
+        });
+  }
+
+  /** A new partition retires the next attempt while the one before a rescale still publishes. */
+  @Test
+  void closesSessionOfRetiredAttemptThatAPreparationEnds() {
+    Set<SinkSession> openSessions = new HashSet<>();
+    AtomicBoolean isSlow = new AtomicBoolean();
+    run.sink =
+        CopyingCluster.interceptMethod(
+            Sink.class,
+            run.sink,
+            "openSession",
+            (_, open) -> {
+              SinkSession session = (SinkSession) open.call();
+              openSessions.add(session);
+              SinkSession tracked =
+                  CopyingCluster.interceptMethod(
+                      SinkSession.class, session, "close", (_, _) -> openSessions.remove(session));
+              return CopyingCluster.interceptMethod(
+                  SinkSession.class,
+                  tracked,
+                  "beginTransaction",
+                  (_, begin) -> {
+                    if (isSlow.get()) run.sleepFor(Duration.ofSeconds(8));
+                    return begin.call();
+                  });
+            });
+    run.runScript(
+        () -> {
+          startJob();
+          isSlow.set(true);
+          run.sendRequest(control -> control.rescaleJob(CopyingCluster.JOB_NAME, 2));
+          run.input.addPartition(List.of(), 1, 1);
+          isSlow.set(false);
+          run.waitForRows(ROW_COUNT);
+
+          assertThat(openSessions).hasSize(1);
         });
   }
 

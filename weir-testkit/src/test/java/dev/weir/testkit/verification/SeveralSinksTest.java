@@ -298,6 +298,26 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void answersStopWhoseSavepointIsDeletedWhileItWaitsForASink() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          String name = run.job.getName();
+          startOutage(run, lake);
+          CompletableFuture<Long> stop =
+              sendRequest(run, CompletableFuture::completedFuture).stopJob(name);
+          run.waitUntil("the savepoint", () -> !run.getJobStatus().savepoints().isEmpty());
+          long savepoint = run.getJobStatus().savepoints().getLast();
+          sendRequest(
+              run, control -> control.deleteSavepoint(name, savepoint).thenApply(_ -> true));
+          run.workers.forEach(lake.getService()::endOutage);
+
+          run.waitUntil("the answer", stop::isDone);
+          assertThat(run.getJobStatus().state()).isEqualTo(JobState.STOPPED);
+        });
+  }
+
+  @Test
   void givesAddedSinkAllSavedRows() {
     ScriptedRun.runSeeds(
         SETTINGS,
@@ -438,6 +458,20 @@ final class SeveralSinksTest {
 
           run.waitUntil(
               "output in the lake", () -> getLakeStatus(run).publishedCheckpoint() > checkpoint);
+        });
+  }
+
+  @Test
+  void dropsSinkThatIsDownWithAFullBacklog() {
+    runWithLake(
+        run -> run.job.setSinkLimits(10, Sinks.DEFAULT_MAX_COMBINED_ROWS),
+        (run, lake) -> {
+          startOutage(run, lake);
+          run.waitUntil("a full backlog", () -> getLakeStatus(run).backlog() == 10);
+          run.sinksByWorkingDirectory.put("/without", new Sinks(run.job.getSink()));
+
+          upgradeJob(run, "/without", "sink:accounts");
+          run.waitForOutputOfReadableInput();
         });
   }
 

@@ -11,6 +11,7 @@ import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.restore.DroppedNames;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -122,8 +123,8 @@ public final class Publications {
   }
 
   private String describeDeferral() {
-    return "After a start of all processes, the other sinks wait for the sink %s."
-        .formatted(getFirstSink());
+    return "After a start of all processes, the other sinks wait for the sink %s. If no copy of the job's metadata runs, end that with --drop-saved %s in weir upgrade or weir run."
+        .formatted(getFirstSink(), DroppedNames.OTHER_COPIES);
   }
 
   private String getFirstSink() {

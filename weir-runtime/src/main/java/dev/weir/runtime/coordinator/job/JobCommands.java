@@ -18,6 +18,8 @@ import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.control.RequestTag;
 import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.coordinator.membership.WorkerRegistry;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.restore.DroppedNames;
 import dev.weir.state.storage.ContentObjects;
 import java.util.List;
@@ -148,6 +150,15 @@ public final class JobCommands {
 
   /** The write applies the parallelism, so the job keeps it even if it ends before the restart. */
   public CompletableFuture<Long> rescaleJob(int parallelism) {
+    // Without a worker, any reservation fits.
+    WorkerRegistry workers = job.leader().workers();
+    if (controller.isActive()
+        && workers.listResponsive().isEmpty()
+        && workers.hasGrownWithin(Timeouts.RECONNECTION)) {
+      CompletableFuture<Void> delay = new CompletableFuture<>();
+      job.leader().loop().scheduleEvent(Timeouts.TICK, () -> delay.complete(null));
+      return delay.thenCompose(_ -> rescaleJob(parallelism));
+    }
     return runCommand(
             record -> {
               if (!controller.isActive())
@@ -321,6 +332,7 @@ public final class JobCommands {
     if (record.spec().isPending() || !isSameConfiguration(configuration, record.configuration()))
       return false;
     DroppedNames dropped = new DroppedNames(submission.droppedNames());
+    if (dropped.hasName(DroppedNames.OTHER_COPIES)) return false;
     return !dropped.mayDropState()
         || job.manifests()
             .findManifest(record.checkpoints().saved())

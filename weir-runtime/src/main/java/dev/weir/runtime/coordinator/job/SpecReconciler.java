@@ -11,6 +11,7 @@ import dev.weir.runtime.collection.ObjectAudit;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.RequestException;
 import dev.weir.runtime.coordinator.context.JobContext;
+import dev.weir.runtime.restore.DroppedNames;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -191,6 +192,8 @@ final class SpecReconciler {
     Optional<StartPoint> startPoint = Optional.ofNullable(run.getTarget().startPoint());
     JobRecord next =
         controller.getReservations().reserveHeap(controller, record, configuration.settings());
+    if (run.getTarget().droppedNames().contains(DroppedNames.OTHER_COPIES))
+      next = next.withColdStarts(next.coldStarts().declareOnlyCopy(job.leader().term()));
     controller.getDefinitions().recordReplacement(record);
     if (run.spec.action() == JobSpec.Action.SUBMIT)
       controller.recordSubmission(startPoint.map(StartPoint::jobId));

@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.job;
 
 import dev.weir.api.Durations;
+import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.OutputShape;
@@ -136,7 +137,7 @@ final class Upgrade {
       checkPause();
     } else if (findShortage().isEmpty() && checkLoads(attempt)) {
       if (step == Step.LOADING) flushChangedSinks();
-      if (isFlushed()
+      if (isFlushed(attempt)
           && controller.getSwitchPlanner().isWarm(configuration.settings().parallelism()))
         startSavepoint();
       else flushTickCount++;
@@ -158,12 +159,24 @@ final class Upgrade {
             .thenAccept(checkpoint -> flushedCheckpoint = checkpoint);
   }
 
-  private boolean isFlushed() {
-    return listBlockingSinks().isEmpty()
-        || (flushedCheckpoint != Long.MAX_VALUE
-            && Collections.disjoint(
-                listBlockingSinks(),
-                job.getRecord().checkpoints().listSinksBefore(flushedCheckpoint)));
+  /**
+   * While another sink's backlog is full, only the savepoint is triggered, and no output pauses.
+   */
+  private boolean isFlushed(AttemptController attempt) {
+    List<String> blockingSinks = listBlockingSinks();
+    if (blockingSinks.isEmpty()) return true;
+    CheckpointLog log = job.getRecord().checkpoints();
+    boolean isIntakeStopped =
+        attempt.isDeployed()
+            && log.sinks().keySet().stream()
+                .anyMatch(
+                    sink ->
+                        !blockingSinks.contains(sink)
+                            && log.countBacklog(sink) >= attempt.getOutput().maxBacklog());
+    if (isIntakeStopped)
+      return blockingSinks.stream().allMatch(sink -> log.countBacklog(sink) == 0);
+    return flushedCheckpoint != Long.MAX_VALUE
+        && Collections.disjoint(blockingSinks, log.listSinksBefore(flushedCheckpoint));
   }
 
   private void startSavepoint() {

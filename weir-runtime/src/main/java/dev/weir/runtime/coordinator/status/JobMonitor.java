@@ -4,7 +4,6 @@ import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.checkpoint.CheckpointManifest;
 import dev.weir.runtime.checkpoint.CheckpointRef;
 import dev.weir.runtime.checkpoint.DocumentFormat;
-import dev.weir.runtime.checkpoint.SinkPosition;
 import dev.weir.runtime.control.JobStatus.LagStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.HistoryStore;
@@ -62,6 +61,7 @@ public final class JobMonitor {
   private @Nullable CheckpointLog previousLog;
   private boolean isReadingManifest;
   private boolean isBacklogStored;
+  private List<Long> storedSinkCheckpoints = List.of();
   private long nextReadTick;
   private long tickCount;
   private int runningTickCount;
@@ -113,7 +113,9 @@ public final class JobMonitor {
             || (attempt != null
                 && tickCount % SHORT_PERIOD_TICKS == 0
                 && (isBacklogStored || hasBacklog()));
-    if (job.history().takeChange() || isLagDue) store.markChanged();
+    boolean isSinkLagDue =
+        isBacklogStored && !storedSinkCheckpoints.containsAll(listSlowerSinkCheckpoints());
+    if (job.history().takeChange() || isLagDue || isSinkLagDue) store.markChanged();
     store.handleTick();
   }
 
@@ -283,17 +285,22 @@ public final class JobMonitor {
   }
 
   private Document buildDocument() {
-    CheckpointLog log = job.getRecord().checkpoints();
+    storedSinkCheckpoints = listSlowerSinkCheckpoints();
     if (trackedRef != null) isBacklogStored = hasBacklog();
     return new Document(
         job.leader().term(),
         job.getRecord().id(),
         job.history().captureState(),
-        lag.captureState(
-            isBacklogStored,
-            log.sinks().values().stream()
-                .map(SinkPosition::getPublishedNumber)
-                .filter(checkpoint -> checkpoint < log.getPublishedNumber())
-                .toList()));
+        lag.captureState(isBacklogStored, storedSinkCheckpoints));
+  }
+
+  /** Returns the last checkpoints of the sinks that are behind the fastest, and lack several. */
+  private List<Long> listSlowerSinkCheckpoints() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    return log.sinks().keySet().stream()
+        .filter(sink -> log.countBacklog(sink) > 1)
+        .map(sink -> log.getPosition(sink).getPublishedNumber())
+        .filter(checkpoint -> checkpoint < log.getPublishedNumber())
+        .toList();
   }
 }
