@@ -9,6 +9,11 @@
 | A sink pins another cluster at a retired address | [Fixed](bug-sink-pins-foreign-cluster.md) |
 | A stale majority halts a job whose partition it does not know | [Fixed](bug-stale-broker-confirms-itself.md) |
 | The direct reader takes a follower's compaction gaps for damage | No. Only tables accept gaps, and they read from leaders. For a stream, the leader then decides |
+| A follower's backup has no fingerprint and no warning | Right, by reading: a fingerprint only finds a position in a mirror, and a follower refuses every mirror |
+| A cancel leaves its transaction open | True, until the timeout or the prefix's next session, as after a kill. An abort was rejected, by reading: `InitProducerId` aborts a successor's transaction too, and `EndTxn` lets another worker's late batch hang for good on brokers that do not verify it |
+| An outage counts as a transaction timeout | By reading, only with a timeout below the 30 s after which a write without progress fails, and while a session can still open. Not changed |
+| `KafkaReader.findOutage` dominates with many partitions | Not reproduced. With one record a second in each partition, a job took 2.7 s of CPU in 25 s with 200 partitions, and 4.8 s with 2,000. No sample of its profile had that method |
+| `--accept-lost-rows` also skips partitions that could be repaired | Reproduced, and [fixed](bug-accepted-loss-skips-repair.md) |
 | A follower that starts after the final commit never ends | [Fixed](bug-follower-never-closes-last-windows.md) |
 
 ## A mirror that loses or repeats records

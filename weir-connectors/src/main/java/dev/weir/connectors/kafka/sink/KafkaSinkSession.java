@@ -432,6 +432,10 @@ final class KafkaSinkSession implements SinkSession {
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));
+      if (state.isLossAccepted() && !plan.hasCommitRecord())
+        entry =
+            entry.selectPositions(
+                plan.missingRowCounts().keySet().stream().map(TopicPartition::toString).toList());
       inspector.confirmRows(entry, lossDetector.getRowEndOffsets());
       Optional<String> deletion = findRowsDeletedSince(checkNanos);
       if (deletion.isPresent())

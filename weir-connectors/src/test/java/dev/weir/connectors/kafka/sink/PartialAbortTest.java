@@ -101,6 +101,26 @@ class PartialAbortTest extends TransactionLogFixture {
   }
 
   @Test
+  void repairsOtherPartitionsAfterAcceptedLoss() throws Exception {
+    TestOutput output = createOutput("partly-accepted", "direct");
+    commitWithAbortedPartitions(output, 0, 1);
+    deleteRecords(output, 0, -1);
+    assertThatThrownBy(() -> publishNextCheckpoint(output))
+        .hasMessageContaining("--accept-lost-rows 1");
+
+    output.flags.put("accept-lost-rows", "1");
+    try (SinkSession session = output.openSession(1)) {
+      for (long next = getNextCheckpoint(session); next <= 2; next++)
+        output.publishCheckpoint(session, next);
+    }
+    output.flags.remove("accept-lost-rows");
+    output.publishInNewSession(3);
+    assertThat(output.readTopic("rows").stream().filter(row -> row.checkpoint().equals("1")))
+        .hasSize((int) (2 * SHARD_ROW_COUNT))
+        .noneMatch(row -> row.partition() == 0);
+  }
+
+  @Test
   void followerReadsRepairedRowsBeforeTheirClock() throws Exception {
     TestOutput output = createOutput("followed", "direct");
     commitWithAbortedPartitions(output, 0);

@@ -5,9 +5,11 @@ import dev.weir.api.sink.CommitRecord;
 import dev.weir.connectors.json.CommitRecordJson;
 import dev.weir.connectors.kafka.sink.client.ProducerIdentity;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -62,6 +64,12 @@ public record CommitEntry(
     return findPosition(partition)
         .filter(position -> position.rowEndOffset() > rowOffset)
         .isPresent();
+  }
+
+  public CommitEntry selectPositions(Collection<String> partitionNames) {
+    Map<String, RowPosition> selected = new TreeMap<>(positions);
+    selected.keySet().retainAll(partitionNames);
+    return withPositions(selected);
   }
 
   public CommitEntry withPositions(Map<String, RowPosition> newPositions) {

@@ -8,6 +8,7 @@ import dev.weir.connectors.kafka.sink.client.SinkSettings;
 import dev.weir.connectors.kafka.sink.commit.CommitEntry;
 import dev.weir.connectors.kafka.sink.commit.CommitLog;
 import dev.weir.connectors.kafka.sink.commit.RowLossDetector;
+import dev.weir.connectors.kafka.sink.commit.RowPosition;
 import dev.weir.connectors.kafka.sink.inspection.PublicationRule.Verdict;
 import dev.weir.connectors.kafka.sink.transaction.OtherTransactions;
 import java.io.IOException;
@@ -46,12 +47,15 @@ public final class OutputInspector {
     // The last stable offset could precede the last commit, if another producer has a transaction.
     long endOffset = commitLog.readEndOffset(IsolationLevel.READ_UNCOMMITTED);
     Optional<CommitEntry> lastEntry = commitLog.findLastCommit(endOffset);
+    Optional<CommitEntry> intactEntry = Optional.empty();
     if (lastEntry.isPresent()) {
       CommitEntry entry = lastEntry.get();
       if (!entry.commit().jobId().equals(jobId)) {
         lastEntry = Optional.of(entry.withPositions(Map.of()));
       } else if (entry.commit().checkpoint() == settings.acceptedLossCheckpoint()) {
-        lastEntry = Optional.of(entry.withPositions(lossDetector.acceptLoss(entry.positions())));
+        Map<String, RowPosition> positions = lossDetector.acceptLoss(entry.positions());
+        lastEntry = Optional.of(entry.withPositions(positions));
+        intactEntry = Optional.of(entry.selectPositions(positions.keySet()));
       }
     }
     // The positions precede the count, so that they show a later truncation of the counted rows.
@@ -65,6 +69,12 @@ public final class OutputInspector {
         lastEntry.isEmpty()
             ? PublicationEvidence.EMPTY
             : evidenceReader.readCommitEvidence(lastEntry.get(), IsolationLevel.READ_UNCOMMITTED);
+    if (intactEntry.isPresent()) {
+      lastEvidence =
+          evidenceReader
+              .readCommitEvidence(intactEntry.get(), IsolationLevel.READ_UNCOMMITTED)
+              .selectAbsentPartitions();
+    }
     PublicationEvidence nextEvidence =
         evidenceReader.readNextEvidence(jobId, lastEntry, endOffset, endOffsets);
     boolean mayHaveLostRecord =
@@ -77,7 +87,13 @@ public final class OutputInspector {
             : SlowCommitCheck.findDeletedRows(
                 reader, commitLog.getPartition(), rowPartitions, lastEntry.get(), endOffset);
     return new OutputState(
-        endOffset, lastEntry, lastEvidence, nextEvidence, mayHaveLostRecord, expiredPartitions);
+        endOffset,
+        lastEntry,
+        lastEvidence,
+        nextEvidence,
+        mayHaveLostRecord,
+        expiredPartitions,
+        /* isLossAccepted= */ intactEntry.isPresent());
   }
 
   /**

@@ -27,6 +27,8 @@ import org.apache.kafka.common.TopicPartition;
  *     topic has no record of it
  * @param expiredPartitions those whose rows of {@code lastCommit} may have been deleted before that
  *     commit; see {@link SlowCommitCheck}
+ * @param isLossAccepted whether rows of {@code lastCommit} may stay missing. Those that are absent
+ *     are still written if that checkpoint is passed again.
  */
 public record OutputState(
     long endOffset,
@@ -34,7 +36,8 @@ public record OutputState(
     PublicationEvidence lastEvidence,
     PublicationEvidence nextEvidence,
     boolean mayHaveLostRecord,
-    List<TopicPartition> expiredPartitions) {
+    List<TopicPartition> expiredPartitions,
+    boolean isLossAccepted) {
   /** Once a checkpoint is recorded as published, retention may delete its rows. */
   static final Set<Verdict> PUBLISHED_VERDICTS = Set.of(Verdict.PRESENT, Verdict.UNKNOWN);
 
@@ -60,7 +63,8 @@ public record OutputState(
         PublicationEvidence.EMPTY,
         PublicationEvidence.EMPTY,
         /* mayHaveLostRecord= */ false,
-        List.of());
+        List.of(),
+        /* isLossAccepted= */ false);
   }
 
   /** Returns whether an aborted commit record of the job follows {@code lastCommit}. */
@@ -163,6 +167,7 @@ public record OutputState(
   }
 
   private void checkLastRows(Set<Verdict> acceptedVerdicts) {
+    if (isLossAccepted) return;
     lastEvidence
         .decideVisibleEntry()
         .forEach(

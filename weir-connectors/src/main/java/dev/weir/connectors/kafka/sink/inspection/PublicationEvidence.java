@@ -85,6 +85,18 @@ record PublicationEvidence(
     return decidePartitions(entry.commit(), rowCounts, /* mayBeCommitted= */ true);
   }
 
+  /** Leaves in question only the partitions whose rows of {@link #visibleEntry} can be repaired. */
+  PublicationEvidence selectAbsentPartitions() {
+    Map<TopicPartition, PartitionLog> absentLogs = new LinkedHashMap<>(logs);
+    decideVisibleEntry()
+        .forEach(
+            (partition, decision) -> {
+              if (decision.verdict() != PublicationRule.Verdict.ABSENT)
+                absentLogs.remove(partition);
+            });
+    return new PublicationEvidence(previousCheckpoint, abortedEntries, visibleEntry, absentLogs);
+  }
+
   private Query createQuery(
       TopicPartition partition, CommitRecord commit, long rowCount, boolean mayBeCommitted) {
     long minUncertainRowCount =
