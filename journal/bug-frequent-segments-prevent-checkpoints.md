@@ -6,6 +6,14 @@
 
 **Cause.** Each attempt reads all its partitions to their ends. The check before the save then finds a new one, and restarts the job.
 
-**Open.** Untried: saving an ended partition as unfinished until a later check has passed.
+**Fix, without event time.** Such a source needs a check only before its end is saved. So in an attempt's first checkpoint each task keeps one partition unfinished (`SourceTask`), and the periodic check omits the source until that is saved (`InputCheck`).
+Every attempt then saves once. The case `stores/frequent-segments-prevent-checkpoints` published 2,800 of 3,000 rows in 29 s.
 
-**Test.** The expected failure `stores/frequent-segments-prevent-checkpoints`.
+**Cost.** An unbounded source that ends within an attempt's first checkpoint takes a second one.
+
+**Open, with event time.** A checkpoint advances the watermark, which a partition that existed before its records must not miss. If every check finds a new one, none is saved, whether or not partitions end.
+Holding the ends does not help, because the records advance the watermark too. Untried: limiting the first checkpoint to end offsets that were fetched before the discovery, which needs a source that tells them.
+
+Two tests of `LostManifestTest` needed a second restart before a save, so their source now has event time. Their assertions are unchanged.
+
+**Tests.** `AddedPartitionTest.savesCheckpointsWhileEachCheckFindsNewPartition`, and the expected failure `stores/frequent-timed-segments-prevent-checkpoints`.

@@ -12,4 +12,7 @@
 - Overlapping calls multiply the load on a server that is already slow, and delay output further if the source serializes them.
 - Undoing the check drops on-time records after a fault, which is worse than the delay.
 
+The check must now begin after the advance, and one checkpoint is in flight at a time. So overlapping calls would not help either: a row that depends on the watermark cannot appear sooner than one call after its record.
+Only the other rows could, if the job's watermark trailed the checks. A new partition would then have to join at that watermark, which the manifest does not keep for a source. That was not built.
+
 **Test.** `stores/slow-partition-discovery-delays-output` in `system-tests/known-issues`.

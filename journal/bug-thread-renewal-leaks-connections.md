@@ -13,4 +13,6 @@
 **Still open.** A jar that uses `ThreadLocal`, also in a library, still causes the replacement; see the expected failure `files/thread-renewal-discards-values`.
 A test of the loader's reachability would need a full garbage collection, which pauses all jobs. Without any replacement, each upgrade of such a job leaks its classes for the worker's lifetime.
 
+Deferring the replacement while another job uses `ThreadLocal` was rejected: it keeps the static fields of each ended job on the heap, or only makes the loss rarer if it has a limit.
+
 **Test.** `JarJobLoaderTest.renewsThreadsOnlyForScopeThatUsesThreadLocals`.

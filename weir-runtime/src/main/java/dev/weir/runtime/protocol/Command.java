@@ -274,9 +274,14 @@ public sealed interface Command {
   /**
    * Checks that the input is still that of {@code sources}, and looks for new partitions. {@code
    * requestNanos} is on the leader's clock. With {@code needsEnds}, it also looks up their ends.
+   * With {@code skipsUntimedStreams}, it omits the streams without event time.
    */
   record CheckInput(
-      AttemptId attempt, List<SourceSnapshot> sources, long requestNanos, boolean needsEnds)
+      AttemptId attempt,
+      List<SourceSnapshot> sources,
+      long requestNanos,
+      boolean needsEnds,
+      boolean skipsUntimedStreams)
       implements AttemptCommand {}
 
   /** A step of one try to publish to one sink. {@code tryNumber} increases with each try. */

@@ -51,6 +51,7 @@ final class InputChecker {
 
   void checkSource(
       SourceNode<?> node, List<PartitionPosition> positions, Command.CheckInput command) {
+    if (command.skipsUntimedStreams() && !node.hasEventTime() && !node.isTable()) return;
     Key key = new Key(node.name(), command.needsEnds());
     Request request = new Request(node, positions, command);
     if (latestRequests.put(key, request) == null) startCheck(key, request);

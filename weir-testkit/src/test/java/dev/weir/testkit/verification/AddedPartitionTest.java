@@ -64,6 +64,34 @@ final class AddedPartitionTest {
         });
   }
 
+  /** Each discovery takes 1.2 s, and lists a further segment that has ended. */
+  @Test
+  void savesCheckpointsWhileEachCheckFindsNewPartition() {
+    SimulatedSource<Long> segments = run.cluster.addSource(true);
+    run.source =
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class,
+            CopyingCluster.<Source<Long>>interceptMethod(
+                Source.class, segments, "isBounded", (_, _) -> false),
+            "discoverPartitions",
+            (_, original) -> {
+              run.sleepFor(Duration.ofMillis(1200));
+              return original.call();
+            });
+    run.runScript(
+        () -> {
+          segments.addPartition(CountingCluster.listEntries(0, 10), 1, 1);
+          run.submitJob(2);
+          for (int index = 1; index < 60; index++) {
+            segments.addPartition(CountingCluster.listEntries(10 * index, 10 * index + 10), 1, 1);
+            run.sleepFor(Duration.ofMillis(500));
+          }
+          assertThat(countRows()).isGreaterThan(400);
+
+          run.waitForRows(600);
+        });
+  }
+
   /** Partition 1 stays open, ahead of the partition that ends and of its successor. */
   @Test
   void addsSuccessorBeforeTheEndOfItsPredecessorIsSaved() {

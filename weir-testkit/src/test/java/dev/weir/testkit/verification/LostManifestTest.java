@@ -67,8 +67,12 @@ final class LostManifestTest {
         commit.checkpoint() + 100, commit.offsets(), List.of(), commit.jobId(), commit.epoch());
   }
 
-  /** The preparation's discovery is the second. It is followed by a further partition. */
+  /**
+   * The preparation's discovery is the second. It is followed by a further partition, which only a
+   * source with event time finds before the next save.
+   */
   private List<Runnable> listActionsOfSecondPartition(Runnable lastAction) {
+    run.hasEventTime = true;
     return List.of(() -> {}, this::addPartition, lastAction);
   }
 

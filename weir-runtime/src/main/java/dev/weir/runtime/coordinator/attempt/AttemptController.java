@@ -364,7 +364,7 @@ public final class AttemptController {
     storeManifestIfDue();
     JobRecord record = job.getRecord();
     if (!record.goal().state().isActive() || listener.isLastCheckpointSaved()) return;
-    inputCheck.requestPeriodicCheck();
+    inputCheck.requestPeriodicCheck(hasSavedCheckpoint);
     endTableLoadIfDue();
     ErasureStep erasure = advanceErasure(record.spec()).orElse(null);
     long nowNanos = job.leader().getNanos();

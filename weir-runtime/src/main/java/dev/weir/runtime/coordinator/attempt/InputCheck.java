@@ -54,18 +54,24 @@ final class InputCheck {
     endRequester = new Requester(/* needsEnds= */ true);
   }
 
-  /** Asks the first worker, unless it was asked within {@link #PERIOD}. */
-  void requestPeriodicCheck() {
+  /**
+   * Asks the first worker, unless it was asked within {@link #PERIOD}. A stream without event time
+   * is checked only after the attempt's first save, so that it makes progress even if each check
+   * restarts the job.
+   */
+  void requestPeriodicCheck(boolean hasSavedCheckpoint) {
     if (clock.getAsLong() - periodicRequestNanos >= PERIOD.toNanos())
-      sendRequest(0, /* needsEnds= */ false);
+      sendRequest(0, /* needsEnds= */ false, /* skipsUntimedStreams= */ !hasSavedCheckpoint);
   }
 
-  private long sendRequest(int workerIndex, boolean needsEnds) {
+  private long sendRequest(int workerIndex, boolean needsEnds, boolean skipsUntimedStreams) {
     long nowNanos = clock.getAsLong();
     if (workerIndex == 0 && !needsEnds) periodicRequestNanos = nowNanos;
     workers
         .get(workerIndex)
-        .sendCommand(new Command.CheckInput(attempt, savedSources.get(), nowNanos, needsEnds));
+        .sendCommand(
+            new Command.CheckInput(
+                attempt, savedSources.get(), nowNanos, needsEnds, skipsUntimedStreams));
     return nowNanos;
   }
 
@@ -171,7 +177,7 @@ final class InputCheck {
         if (clock.getAsLong() - requestNanos < RETRY_PERIOD.toNanos()) return;
         workerIndex = (workerIndex + 1) % workers.size();
       }
-      requestNanos = sendRequest(workerIndex, needsEnds);
+      requestNanos = sendRequest(workerIndex, needsEnds, /* skipsUntimedStreams= */ false);
     }
   }
 }

@@ -51,6 +51,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   private long targetRecordCount = UNKNOWN_TARGET;
   private ReadStatus status;
   private boolean hasCaughtUp;
+  private boolean isEndHeld;
   private Pace pace;
   private @Nullable String haltMessage;
 
@@ -296,7 +297,7 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   boolean isReadable() {
-    return !isFinished() && haltMessage == null;
+    return status != ReadStatus.FINISHED && haltMessage == null;
   }
 
   boolean isAvailable() {
@@ -304,7 +305,12 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
   }
 
   boolean isFinished() {
-    return status == ReadStatus.FINISHED && haltMessage == null;
+    return status == ReadStatus.FINISHED && haltMessage == null && !isEndHeld;
+  }
+
+  /** While its end is held, a partition that has been read to it does not count as finished. */
+  void setEndHeld(boolean isHeld) {
+    isEndHeld = isHeld;
   }
 
   @Nullable String getHaltMessage() {

@@ -47,6 +47,7 @@ public final class SourceTask<T> extends Task {
 
   private final Source<T> source;
   private final boolean isTable;
+  private final boolean hasEventTime;
   private final OperatorOutputs<T> outputs;
   private final DriftLimit driftLimit;
   private final WatermarkAdvanceTracker advanceTracker =
@@ -64,6 +65,10 @@ public final class SourceTask<T> extends Task {
   private boolean isTableStartDue;
   private volatile boolean hasReachedReplayTarget;
   private volatile long idleClock = EventTime.NO_CLOCK;
+
+  /** The partition that does not end before the first barrier. */
+  private @Nullable PartitionCursor<T> heldCursor;
+
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
@@ -80,6 +85,7 @@ public final class SourceTask<T> extends Task {
     super(environment, stage, task);
     source = node.source();
     isTable = node.isTable();
+    hasEventTime = node.hasEventTime();
     isTableStartDue = isTable && task == 0;
     driftLimit =
         new DriftLimit(
@@ -109,6 +115,16 @@ public final class SourceTask<T> extends Task {
                   : consumer,
               outputs));
     }
+    // The end of the input needs a check for new partitions. If each check finds one, the first
+    // checkpoint of each attempt is the only one that is saved.
+    heldCursor =
+        isTable || hasEventTime || source.isBounded()
+            ? null
+            : cursors.reversed().stream()
+                .filter(PartitionCursor::isReadable)
+                .findFirst()
+                .orElse(null);
+    if (heldCursor != null) heldCursor.setEndHeld(true);
     isFinished = cursors.stream().allMatch(PartitionCursor::isFinished);
     isCaughtUp = isFinished;
     isTableLoaded = !isTable || isFinished;
@@ -406,9 +422,25 @@ public final class SourceTask<T> extends Task {
         checkpoint++,
         new TaskSnapshot.SourceState(
             partitions,
-            isTable || source.isBounded() ? null : advanceTracker.findAdvanceNanos(partitions),
+            needsInputCheck() ? advanceTracker.findAdvanceNanos(partitions) : null,
             haltMessage),
         new CheckpointTimings(startDelayMillis, 0, 0, 0, ""));
+    releaseHeldEnd();
+  }
+
+  /** Without event time, the task's watermark advances only when all of its partitions end. */
+  private boolean needsInputCheck() {
+    return !isTable && !source.isBounded() && (hasEventTime || computeWatermark() > Long.MIN_VALUE);
+  }
+
+  private void releaseHeldEnd() {
+    PartitionCursor<T> cursor = heldCursor;
+    if (cursor == null) return;
+    heldCursor = null;
+    cursor.setEndHeld(false);
+    if (!cursor.isFinished()) return;
+    advanceTracker.recordAdvance();
+    updateIntake();
   }
 
   @Override
@@ -418,13 +450,17 @@ public final class SourceTask<T> extends Task {
   }
 
   private void sendProgress(long barrier) {
-    long watermark = Long.MAX_VALUE;
-    for (PartitionCursor<T> cursor : cursors)
-      watermark = Math.min(watermark, cursor.getWatermark());
-    if (isWaitingForTables()) watermark = Long.MIN_VALUE;
+    long watermark = isWaitingForTables() ? Long.MIN_VALUE : computeWatermark();
     sentPace = computePace();
     if (sequencer != null) sequencer.announceFrontier(getNanos());
     chain.sendProgress(barrier, isTable ? Long.MAX_VALUE : watermark, sentPace);
+  }
+
+  private long computeWatermark() {
+    long watermark = Long.MAX_VALUE;
+    for (PartitionCursor<T> cursor : cursors)
+      watermark = Math.min(watermark, cursor.getWatermark());
+    return watermark;
   }
 
   private Pace computePace() {

@@ -66,6 +66,7 @@ class LargeCommandTest implements Connection {
         ATTEMPT,
         List.of(new SourceSnapshot("input", Collections.nCopies(mebibyteCount, partition))),
         0,
+        false,
         false);
   }
 

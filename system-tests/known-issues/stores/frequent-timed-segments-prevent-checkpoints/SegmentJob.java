@@ -1,6 +1,7 @@
 import dev.weir.api.*;
 import dev.weir.api.source.*;
 import java.nio.file.*;
+import java.time.Duration;
 import java.util.*;
 
 /** Copies an unbounded log of segments. Each segment is a partition, and ends once its successor exists. */
@@ -18,12 +19,13 @@ public final class SegmentJob implements Job {
   public Pipeline buildPipeline(JobArguments arguments) {
     Pipeline pipeline = new Pipeline(Connectors.createSink(arguments, "output"));
     pipeline
-        .readSource("log", new SegmentSource(Path.of(arguments.findSetting("segments").orElseThrow())))
+        .readSource("log", new SegmentSource(Path.of(arguments.findSetting("segments").orElseThrow())),
+            EventTime.fromClock((Row row) -> row.segment() * RECORD_COUNT + row.pos(), Duration.ZERO))
         .writeAppends("rows", Row.class);
     return pipeline;
   }
 
-  /** Segment N exists if directory has the file N. With the file keep-open, no segment ends. */
+  /** Segment N exists if directory has the file N. */
   record SegmentSource(Path directory) implements Source<Row> {
     private boolean hasSegment(int index) {
       return Files.exists(directory.resolve(Integer.toString(index)));
@@ -72,7 +74,7 @@ public final class SegmentJob implements Job {
           long offset = getPosition(partition).offset();
           long endOffset = Math.min(RECORD_COUNT, offset + maxRecordCount);
           while (offset < endOffset && consumer.acceptRecord(offset, new Row(partition, offset))) offset++;
-          boolean isFinished = offset == RECORD_COUNT && hasSegment(partition + 1) && !Files.exists(directory.resolve("keep-open"));
+          boolean isFinished = offset == RECORD_COUNT && hasSegment(partition + 1);
           positionsByPartition.put(partition, new PartitionPosition(partition, offset, isFinished, ""));
           if (isFinished) return ReadStatus.FINISHED;
           return offset < RECORD_COUNT ? ReadStatus.AVAILABLE : ReadStatus.CAUGHT_UP;
