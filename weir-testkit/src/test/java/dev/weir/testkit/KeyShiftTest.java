@@ -84,6 +84,17 @@ final class KeyShiftTest {
     assertThat(runJob(form, changes).getRows("rows")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void acceptsInsertAfterGapThatMayHaveHeldDelete(Form form) {
+    List<TableChange<Long, Item>> changes =
+        List.of(
+            createInsert("a", "1", 10),
+            RowImage.markGap(createInsert("b", "3", 30), 1),
+            createDelete("a", "3", 31));
+    assertThat(runJob(form, changes).getRows("rows")).isEmpty();
+  }
+
   /** Debezium fills the columns of a delete that are outside the replica identity. */
   @ParameterizedTest
   @EnumSource

@@ -32,15 +32,30 @@ public record RowImage<V>(
 
   /** Returns a change that equals {@code change}, and has this image. */
   public <K> TableChange<K, V> attachTo(TableChange<K, V> change) {
-    return new ChangeWithImage<>(change, this);
+    return new ChangeWithImage<>(change, this, TableUpdate.NO_GAP);
+  }
+
+  /**
+   * Returns {@code record}, with the offset of the last gap before it if it is a change with an
+   * image. That gap may have held the delete of its key's earlier row.
+   */
+  @SuppressWarnings("unchecked") // The copy has the class of record.
+  public static <T> T markGap(T record, long gapOffset) {
+    return record instanceof ChangeWithImage<?, ?> change ? (T) change.withGap(gapOffset) : record;
   }
 
   static final class ChangeWithImage<K, V> extends TableChange<K, V> {
     final RowImage<V> image;
+    final long gapOffset;
 
-    ChangeWithImage(TableChange<K, V> change, RowImage<V> image) {
+    ChangeWithImage(TableChange<K, V> change, RowImage<V> image, long gapOffset) {
       super(change);
       this.image = image;
+      this.gapOffset = gapOffset;
+    }
+
+    ChangeWithImage<K, V> withGap(long newGapOffset) {
+      return new ChangeWithImage<>(this, image, newGapOffset);
     }
   }
 }

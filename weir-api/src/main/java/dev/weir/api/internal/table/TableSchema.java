@@ -155,6 +155,10 @@ public record TableSchema<K, V>(String name, Codec<K> keyCodec, Codec<V> rowCode
     if (change.row() != null) {
       if (image == null) return RowOrigin.UNKNOWN;
       if (previous == null || previous.row() == null) return RowOrigin.createFirst(image);
+      boolean mayHaveMissedDelete =
+          previous.generation() < change.generation() || previous.offset() <= change.gapOffset();
+      if (mayHaveMissedDelete && image.row() != null && !image.isKeyUpdate())
+        return RowOrigin.createFirst(image);
       return previous
           .origin()
           .applyWrite(

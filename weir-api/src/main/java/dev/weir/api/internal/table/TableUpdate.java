@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param row null unless {@code kind} is {@link Kind#ROW}
  * @param generation that of the partition
- * @param gapOffset for an invalid record, see {@link
+ * @param gapOffset for an invalid record or one with an image, see {@link
  *     dev.weir.api.source.RecordConsumer#acceptInvalidRereadRecord}; otherwise {@link #NO_GAP}
  * @param image null unless the format reads a database's log
  */
@@ -50,13 +50,10 @@ public record TableUpdate<K, V>(
   public static <K, V> TableUpdate<K, V> fromChange(TableChange<K, V> change, long generation) {
     Kind kind = change.row() == null ? Kind.DELETION : Kind.ROW;
     if (change instanceof ZeroKeyDeletion) kind = Kind.ZERO_KEY_DELETION;
-    return new TableUpdate<>(
-        kind,
-        change.key(),
-        change.row(),
-        generation,
-        NO_GAP,
-        change instanceof RowImage.ChangeWithImage<K, V> known ? known.image : null);
+    return change instanceof RowImage.ChangeWithImage<K, V> known
+        ? new TableUpdate<>(
+            kind, change.key(), change.row(), generation, known.gapOffset, known.image)
+        : new TableUpdate<>(kind, change.key(), change.row(), generation, NO_GAP);
   }
 
   public static <K, V> TableUpdate<K, V> fromReread(TableChange<K, V> change, long generation) {

@@ -2,6 +2,7 @@ package dev.weir.connectors.kafka.source;
 
 import static dev.weir.connectors.kafka.source.TableReread.getEntry;
 
+import dev.weir.api.internal.table.RowImage;
 import dev.weir.api.source.EndOffset;
 import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.ReadStatus;
@@ -66,7 +67,8 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     TablePartition state = getEntry(partitions, partition);
     if (!state.isLoaded) return continueLoad(partition, maxRecordCount, consumer);
     if (isBounded) return ReadStatus.FINISHED;
-    ReadStatus status = reader.readRecords(partition, maxRecordCount, consumer);
+    ReadStatus status =
+        reader.readRecords(partition, maxRecordCount, new GapMarker<>(state, consumer));
     if (state.hasUnverifiedGap()) {
       throw new IOException(
           "compaction has removed unread records of partition=%d, which may have been deletes, so the table is read again"
@@ -81,7 +83,11 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     TableReread<T> current = reread;
     boolean isPaused = current != null && current.isCatchingUp(partition);
     // An empty read still reports a failure of the reader.
-    ReadStatus status = reader.readRecords(partition, isPaused ? 0 : maxRecordCount, consumer);
+    ReadStatus status =
+        reader.readRecords(
+            partition,
+            isPaused ? 0 : maxRecordCount,
+            new GapMarker<>(getEntry(partitions, partition), consumer));
     if (status == ReadStatus.AVAILABLE && !isPaused) return status;
     if (current != null && current.hasPartition(partition)) {
       return current.readRecords(partition, getOffset(partition), maxRecordCount, consumer)
@@ -171,5 +177,26 @@ final class KafkaTableReader<T> implements SourceReader<T> {
     calls.close();
     Optional.ofNullable(reread).ifPresent(TableReread::close);
     reader.close();
+  }
+
+  /** Tells each record of the unverified gaps before it; see {@link RowImage#markGap}. */
+  private record GapMarker<T>(TablePartition state, RecordConsumer<T> consumer)
+      implements RecordConsumer<T> {
+    @Override
+    public boolean acceptRecord(long offset, T record) {
+      long gapOffset = state.findGapBefore(offset);
+      return consumer.acceptRecord(
+          offset, gapOffset == TablePosition.NO_GAP ? record : RowImage.markGap(record, gapOffset));
+    }
+
+    @Override
+    public boolean acceptInvalidRecord(long offset, String detail) {
+      return consumer.acceptInvalidRecord(offset, detail);
+    }
+
+    @Override
+    public void setFailedOffset(long offset) {
+      consumer.setFailedOffset(offset);
+    }
   }
 }
