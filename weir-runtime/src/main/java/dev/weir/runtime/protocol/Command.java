@@ -293,10 +293,15 @@ public sealed interface Command {
 
   /**
    * Stores the last row of each upsert key in {@code parts}, which are in the order of their
-   * checkpoints, as output of {@code checkpoint}.
+   * checkpoints, as output of {@code checkpoint}. {@code mayShorten} unless the range is fixed.
    */
   record CombineShards(
-      AttemptId attempt, String sink, long tryNumber, long checkpoint, List<StagedPart> parts)
+      AttemptId attempt,
+      String sink,
+      long tryNumber,
+      long checkpoint,
+      List<StagedPart> parts,
+      boolean mayShorten)
       implements PublicationCommand {}
 
   /**

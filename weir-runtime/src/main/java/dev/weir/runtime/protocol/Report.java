@@ -246,14 +246,16 @@ public sealed interface Report {
 
   /**
    * The result of a {@link Command.CombineShards} is stored as {@code parts}, except that of {@code
-   * unstoredShards}, which the store has refused.
+   * unstoredShards}, which the store has refused. With {@code needsShorterRange}, there is no
+   * result.
    */
   record ShardsCombined(
       AttemptId attempt,
       String sink,
       long tryNumber,
       List<StagedPart> parts,
-      List<Command.ShardRows> unstoredShards)
+      List<Command.ShardRows> unstoredShards,
+      boolean needsShorterRange)
       implements PublicationReport {}
 
   /**

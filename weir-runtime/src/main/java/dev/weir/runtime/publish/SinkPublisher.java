@@ -165,8 +165,9 @@ final class SinkPublisher implements SessionContext {
     runStep(
         command.tryNumber(),
         () -> {
-          RowConverter.Combination combination =
-              converter.combineParts(command.parts(), command.checkpoint());
+          Optional<RowConverter.Combination> result =
+              converter.combineParts(command.parts(), command.checkpoint(), command.mayShorten());
+          RowConverter.Combination combination = result.orElse(RowConverter.Combination.EMPTY);
           reporter.accept(
               new Report.ShardsCombined(
                   deployment.attempt(),
@@ -175,7 +176,8 @@ final class SinkPublisher implements SessionContext {
                   combination.parts(),
                   combination.unstoredRowCounts().entrySet().stream()
                       .map(entry -> new Command.ShardRows(entry.getKey(), entry.getValue()))
-                      .toList()));
+                      .toList(),
+                  result.isEmpty()));
         });
   }
 

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ public record StagedRowConverter(StagedOutput stagedOutput, SpillStore spills, S
     implements RowConverter {
   static final int CHUNK_BYTES = 256 << 10;
   private static final int TABLES_PER_LIMIT = 8;
+
+  /** With more passes over one shard, the work would grow with the square of the backlog. */
+  private static final int MAX_PASS_COUNT = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(StagedRowConverter.class);
 
   @Override
@@ -80,11 +86,24 @@ public record StagedRowConverter(StagedOutput stagedOutput, SpillStore spills, S
   }
 
   @Override
-  public Combination combineParts(List<StagedPart> parts, long checkpoint) throws IOException {
+  public Optional<Combination> combineParts(
+      List<StagedPart> parts, long checkpoint, boolean mayShorten) throws IOException {
     Map<Shard, List<StagedPart>> partsByShard =
         parts.stream()
             .collect(
                 Collectors.groupingBy(StagedPart::shard, LinkedHashMap::new, Collectors.toList()));
+    Map<Shard, UnstoredCombination> counters = new LinkedHashMap<>();
+    partsByShard.forEach((shard, shardParts) -> counters.put(shard, createUnstored(shardParts)));
+    // A range that is fixed tries the store again whenever its passes have doubled.
+    for (long maxPassCount = MAX_PASS_COUNT; ; maxPassCount *= 2) {
+      Optional<Combination> result = tryStoreRows(partsByShard, checkpoint);
+      if (result.isEmpty()) result = tryCountRows(counters, maxPassCount);
+      if (result.isPresent() || mayShorten) return result;
+    }
+  }
+
+  private Optional<Combination> tryStoreRows(
+      Map<Shard, List<StagedPart>> partsByShard, long checkpoint) throws IOException {
     SpillStore scratch = spills.createScratchStore();
     try {
       List<StagedPart> result =
@@ -92,18 +111,26 @@ public record StagedRowConverter(StagedOutput stagedOutput, SpillStore spills, S
               .combineShards(partsByShard, scheduler);
       scratch.deleteScratchObjects(
           result.stream().map(StagedPart::object).collect(Collectors.toSet()));
-      return new Combination(result, Map.of());
+      return Optional.of(new Combination(result, Map.of()));
     } catch (SpillRefusedException refusal) {
       LOG.info(
           "Combining the upserts up to checkpoint {} without the snapshot store: {}",
           checkpoint,
           refusal.getMessage());
       scratch.deleteScratchObjects(Set.of());
+      return Optional.empty();
     }
+  }
+
+  private static Optional<Combination> tryCountRows(
+      Map<Shard, UnstoredCombination> counters, long maxPassCount) throws IOException {
     Map<Shard, Long> rowCounts = new LinkedHashMap<>();
-    for (Map.Entry<Shard, List<StagedPart>> shard : partsByShard.entrySet())
-      rowCounts.put(shard.getKey(), createUnstored(shard.getValue()).countRows());
-    return new Combination(List.of(), rowCounts);
+    for (Map.Entry<Shard, UnstoredCombination> counter : counters.entrySet()) {
+      OptionalLong rowCount = counter.getValue().countRows(maxPassCount);
+      if (rowCount.isEmpty()) return Optional.empty();
+      rowCounts.put(counter.getKey(), rowCount.getAsLong());
+    }
+    return Optional.of(new Combination(List.of(), rowCounts));
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.weir.api.sink.ChunkIterator;
 import dev.weir.runtime.publish.StagedOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class UnstoredCombination implements ChunkIterator {
   private long startHash;
   private long rangeSize = HASH_COUNT;
   private long rowCount;
+  private long passCount;
 
   UnstoredCombination(
       StagedOutput stagedOutput, Supplier<ChunkIterator> input, long maxTableBytes) {
@@ -38,10 +40,11 @@ final class UnstoredCombination implements ChunkIterator {
     this.maxTableBytes = Math.max(MIN_TABLE_BYTES, maxTableBytes);
   }
 
-  /** Consumes all rows. */
-  long countRows() throws IOException {
-    while (startHash < HASH_COUNT) readNextRange().drainRows((_, _) -> rowCount++);
-    return rowCount;
+  /** Consumes the rows. Is empty if they take more passes in all; a later call continues. */
+  OptionalLong countRows(long maxPassCount) throws IOException {
+    for (; startHash < HASH_COUNT && passCount < maxPassCount; passCount++)
+      readNextRange().drainRows((_, _) -> rowCount++);
+    return startHash < HASH_COUNT ? OptionalLong.empty() : OptionalLong.of(rowCount);
   }
 
   @Override

@@ -2,12 +2,14 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.api.sink.RowFormat;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.testkit.simulation.ClusterSettings;
 import dev.weir.testkit.simulation.MemoryObjectStore;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -99,6 +101,33 @@ final class BacklogTest {
                       () -> MonitoredJob.coversOffsets(lake, offsets), CATCH_UP_TIMEOUT))
               .isTrue();
         });
+  }
+
+  /** A combination without the store reads its range once for each part of the keys that fits. */
+  @Test
+  void readsEachPartOnlyAFewTimesIfTheKeysExceedTheHeapAndTheStoreIsFull() {
+    CopyingCluster run = new CopyingCluster(1, 128 << 10);
+    run.output.setCommitInterval(Duration.ofSeconds(90));
+    run.graph =
+        pipeline ->
+            pipeline
+                .readSource("input", run.source)
+                .writeUpserts(
+                    "rows", new RowFormat<Long>().withLong("number", number -> number), "number");
+    int keyCount = 60_000;
+    Map<String, Integer> readCounts = new HashMap<>();
+    run.runScript(
+        () -> {
+          MemoryObjectStore objects = run.cluster.getStoredObjects();
+          run.addNumbers(keyCount, Duration.ofMinutes(1));
+          run.submitJob(1);
+          run.sleepFor(Duration.ofSeconds(70));
+          objects.setQuota(0);
+          objects.setRangeReadObserver((name, _) -> readCounts.merge(name, 1, Integer::sum));
+          run.waitForRows(keyCount);
+        });
+
+    assertThat(readCounts.values()).isNotEmpty().allMatch(count -> count <= 40);
   }
 
   @Test

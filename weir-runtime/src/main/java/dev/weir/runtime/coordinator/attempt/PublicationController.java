@@ -51,6 +51,9 @@ final class PublicationController {
   /** A combined transaction is planned to take this part of the sink's timeout. */
   private static final int TIMEOUT_DIVISOR = 4;
 
+  /** A batch that was too large is followed by one with this part of its rows. */
+  private static final int RETRY_DIVISOR = 4;
+
   private enum Phase {
     IDLE,
     /** A retry's delay, or the record of a publication, is pending. */
@@ -94,7 +97,7 @@ final class PublicationController {
   /** The staged rows of the latest batch, which predict those of one that is being loaded. */
   private long rowCount;
 
-  /** Limits the batches from a write that has timed out to the next publication. */
+  /** Limits the batches after one was too large. Each publication raises it to twice its rows. */
   private long retryRowCount = Long.MAX_VALUE;
 
   private Duration sinkTimeout = Duration.ZERO;
@@ -259,11 +262,10 @@ final class PublicationController {
   }
 
   private long computeMaxRowCount() {
+    long maxRowCount = Math.min(output.maxCombinedRows(), retryRowCount);
     return sinkTimeout.toMillis() == Long.MAX_VALUE
-        ? output.maxCombinedRows()
-        : Math.min(
-            Math.min(output.maxCombinedRows(), retryRowCount),
-            estimate.estimateRowCount(sinkTimeout.dividedBy(TIMEOUT_DIVISOR)));
+        ? maxRowCount
+        : Math.min(maxRowCount, estimate.estimateRowCount(sinkTimeout.dividedBy(TIMEOUT_DIVISOR)));
   }
 
   private void startTry(PublicationBatch next) {
@@ -280,7 +282,12 @@ final class PublicationController {
                     workerIndex,
                     List.of(
                         new Command.CombineShards(
-                            attempt, sink.name(), tryNumber, next.getCheckpoint(), parts))));
+                            attempt,
+                            sink.name(),
+                            tryNumber,
+                            next.getCheckpoint(),
+                            parts,
+                            !mayBeCommitted()))));
     sendCommands(commands);
     if (busyWriters.isEmpty()) beginTransaction();
   }
@@ -332,9 +339,7 @@ final class PublicationController {
       case Report.ShardsCombined combined -> {
         combinations.add(combined);
         busyWriters.clear(workerIndex);
-        if (!busyWriters.isEmpty()) return;
-        getBatch().replaceUpserts(combinations);
-        beginTransaction();
+        if (busyWriters.isEmpty()) endCombination();
       }
       case Report.PublicationBegun begun -> {
         sharedHandle = begun.sharedHandle();
@@ -362,10 +367,22 @@ final class PublicationController {
     }
   }
 
+  private void endCombination() {
+    if (combinations.stream().anyMatch(Report.ShardsCombined::needsShorterRange)) {
+      retryRowCount = rowCount / RETRY_DIVISOR;
+      batch = null;
+      phase = Phase.IDLE;
+      publishNext(/* isFlushing= */ true);
+    } else {
+      getBatch().replaceUpserts(combinations);
+      beginTransaction();
+    }
+  }
+
   /** The next try gets a smaller or faster batch, if this one may have exceeded the timeout. */
   private void recordFailedWrite() {
     if (job.leader().getMillisSince(beginNanos) < sinkTimeout.toMillis() / 2) return;
-    retryRowCount = rowCount / TIMEOUT_DIVISOR;
+    retryRowCount = rowCount / RETRY_DIVISOR;
     if (!mayBeCommitted() || getBatch().hasUncombinedParts()) batch = null;
   }
 
@@ -437,7 +454,7 @@ final class PublicationController {
     job.leader().observeStep(ProtocolStep.PUBLICATION_REPORTED);
     phase = Phase.WAITING;
     hasPublished = true;
-    retryRowCount = Long.MAX_VALUE;
+    retryRowCount = Math.max(retryRowCount, 2 * rowCount);
     failureCount = 0;
     refusalCount = 0;
     outage = null;
