@@ -6,6 +6,11 @@
 
 **Cause.** The worker is [a suspect](bug-saturated-link-excludes-healthy-writer.md) only below 210 kbit/s. When every long write was probed, it passed its probe of 10 KiB within 4 s.
 
-**Open.** No fix was tried. The leader would have to compare the workers' write rates, and tell a slow link from a shared one.
+**Fix.** Rates are compared (`ThroughputComparison`). A write that needs over 4 s for 256 KiB has other workers send that many bytes to the sink. The writer is excluded if one of them needs under a quarter of its time in four rounds,
+and its own probe fails in the last three. A slow broker passes the writer's probe, and links that are equal or shared fail the control's. The pause between comparisons doubles up to a minute.
 
-**Test.** `kafka/slow-kafka-link-passes-probe` in `system-tests/known-issues`.
+**Rejected.** A probe whose size follows the rate, which would also cover faster links: it would reach megabytes, and load a shared link for as long as the write is slow.
+
+**Cost.** One more default method in `Sink`. A link above 520 kbit/s keeps its tasks, however fast the others are.
+
+**Test.** `SaturatedLinkTest`. It replaces one that allowed up to five writes on equal links; that must now be one. The original case passes.

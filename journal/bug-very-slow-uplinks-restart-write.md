@@ -6,7 +6,6 @@
 
 **Cause.** Below 256 KiB in 10 s a writer is a suspect, and its probes queue behind its own write. The idle control passes, although its link is no faster.
 
-**Open.** The leader learns the other worker's rate only by moving the write. A lower minimum rate would let more [slow links](bug-slow-kafka-link-passes-probe.md) keep their tasks.
-Each exclusion halves that minimum until the job keeps up, so a write with a steady rate completes (`SaturatedLinkTest`).
+**Fix.** The control must now show that [its own link is four times as fast](bug-slow-kafka-link-passes-probe.md). Until then the writer is not probed.
 
-**Test.** `kafka/very-slow-uplinks-restart-write` in `system-tests/known-issues`.
+**Test.** `SaturatedLinkTest`. The original case passes in one epoch.

@@ -1,6 +1,7 @@
 package dev.weir.api.sink;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,8 +28,8 @@ public interface ShardWriter extends AutoCloseable {
 
   /**
    * Returns about how many bytes this writer has delivered to its servers, if it knows. A worker
-   * whose count grows very slowly during a write is probed like one with an outage. Any thread may
-   * call it, and it must not block.
+   * whose count grows slowly during a write is compared with others by {@link
+   * Sink#checkReachable(List, int)}. Any thread may call it, and it must not block.
    */
   default OptionalLong countDeliveredBytes() {
     return OptionalLong.empty();

@@ -132,6 +132,15 @@ public interface Sink {
     var _ = readLastCommit();
   }
 
+  /**
+   * Is like {@link #checkReachable(List)}, and sends each server about {@code byteCount} bytes. The
+   * engine compares its duration with the rate of a write that {@link
+   * ShardWriter#countDeliveredBytes counts its bytes}.
+   */
+  default void checkReachable(List<OutputSchema<?>> streams, int byteCount) throws IOException {
+    checkReachable(streams);
+  }
+
   /** Creates an encoder for rows of {@code stream} that belong to {@code checkpoint}. */
   <T> ChunkEncoder<T> createEncoder(OutputSchema<T> stream, long checkpoint);
 

@@ -24,8 +24,8 @@ public final class BrokerLinkProbe {
   private BrokerLinkProbe() {}
 
   /**
-   * Sends each broker a request with its padding, up to {@link ProbeSize#FULL_PACKET_BYTES}, and
-   * awaits a large response. It ignores error codes, which say nothing about the link.
+   * Sends each broker a request with its padding, and awaits a large response. It ignores error
+   * codes, which say nothing about the link.
    */
   public static void checkLinks(
       BrokerClient client,
@@ -51,9 +51,12 @@ public final class BrokerLinkProbe {
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(topicName)
             .setConfigurationKeys(null);
-    String unknownKey = "x".repeat(Math.min(paddingBytes, ProbeSize.FULL_PACKET_BYTES));
+    // A string of Kafka's protocol has less than 32 KiB.
+    List<String> unknownKeys = new ArrayList<>();
+    for (int remaining = paddingBytes; remaining > 0; remaining -= ProbeSize.FULL_PACKET_BYTES)
+      unknownKeys.add("x".repeat(Math.min(remaining, ProbeSize.FULL_PACKET_BYTES)));
     DescribeConfigsRequestData request = new DescribeConfigsRequestData();
-    request.resources().add(allSettings.duplicate().setConfigurationKeys(List.of(unknownKey)));
+    request.resources().add(allSettings.duplicate().setConfigurationKeys(unknownKeys));
     for (int index = 0; index < SETTINGS_COPY_COUNT; index++) request.resources().add(allSettings);
     return new DescribeConfigsRequest.Builder(request);
   }

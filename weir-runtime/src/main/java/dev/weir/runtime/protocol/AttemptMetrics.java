@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     empty
  * @param checkpointProgress a number that changes while the worker advances toward its
  *     acknowledgement of the triggered checkpoint, or toward the end of its restore
- * @param deliveryNanos how long the current write to the sink takes for 256 KiB, or 0 if unknown
+ * @param deliveryNanosBySink how long each current write takes for 256 KiB, or 0 if unknown
  * @param input null until the worker has created its tasks
  */
 public record AttemptMetrics(
@@ -26,7 +26,7 @@ public record AttemptMetrics(
     String blockedChannel,
     boolean awaitsCheckpoint,
     long checkpointProgress,
-    long deliveryNanos,
+    Map<String, Long> deliveryNanosBySink,
     @Nullable InputSample input) {
   /**
    * The end offsets that a worker's readers know.

@@ -16,7 +16,9 @@ public record ServerId(Kind kind, String name) {
     /** The worker's own directory. */
     DISK,
     SOURCE,
-    SINK
+    SINK,
+    /** The throughput of the link to a sink. */
+    SINK_LINK
   }
 
   public static ServerId ofSource(String name) {
@@ -27,6 +29,10 @@ public record ServerId(Kind kind, String name) {
     return new ServerId(Kind.SINK, name);
   }
 
+  public static ServerId ofSinkLink(String name) {
+    return new ServerId(Kind.SINK_LINK, name);
+  }
+
   /** Returns the object of a sentence whose subject is a worker. */
   public String describeServer() {
     return switch (kind) {
@@ -34,6 +40,7 @@ public record ServerId(Kind kind, String name) {
       case DISK -> "its local disk";
       case SOURCE -> "the source " + name;
       case SINK -> "the sink " + name;
+      case SINK_LINK -> "the sink %s at a similar rate".formatted(name);
     };
   }
 }

@@ -4,8 +4,8 @@ import dev.weir.api.sink.ShardWriter;
 import java.util.OptionalLong;
 
 /** Measures how long one write takes to deliver {@link #WINDOW_BYTES}. One thread samples it. */
-final class DeliveryTimer {
-  private static final long WINDOW_BYTES = 256 << 10;
+public final class DeliveryTimer {
+  public static final int WINDOW_BYTES = 256 << 10;
 
   private final ShardWriter writer;
   private long windowStartBytes = Long.MAX_VALUE;

@@ -51,12 +51,12 @@ public final class SinkPublishers {
         .handleCommand(command);
   }
 
-  /** Returns the longest {@link DeliveryTimer#measureWindowNanos} of the current writes, or 0. */
-  public long measureDeliveryNanos() {
-    return publishersBySink.values().stream()
-        .mapToLong(SinkPublisher::measureDeliveryNanos)
-        .max()
-        .orElse(0);
+  /** Returns {@link DeliveryTimer#measureWindowNanos} of each sink's current write, or 0. */
+  public Map<String, Long> measureDeliveryNanos() {
+    Map<String, Long> nanosBySink = new LinkedHashMap<>();
+    publishersBySink.forEach(
+        (sink, publisher) -> nanosBySink.put(sink, publisher.measureDeliveryNanos()));
+    return nanosBySink;
   }
 
   /** Returns a number that rises while a write to {@code sink} makes progress. */

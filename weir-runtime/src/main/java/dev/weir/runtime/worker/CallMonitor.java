@@ -181,7 +181,8 @@ final class CallMonitor {
           long chunkCount =
               server.kind() == ServerId.Kind.SINK ? chunkCounter.applyAsLong(server.name()) : 0;
           boolean hasWriteAdvanced =
-              chunkCount != calls.readChunkCount || metrics.deliveryNanos() > 0;
+              chunkCount != calls.readChunkCount
+                  || metrics.deliveryNanosBySink().getOrDefault(server.name(), 0L) > 0;
           calls.readChunkCount = chunkCount;
           calls.progressNanosByStep.replaceAll(
               (step, progressNanos) ->

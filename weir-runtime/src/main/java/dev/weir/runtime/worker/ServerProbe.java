@@ -8,6 +8,7 @@ import dev.weir.runtime.platform.Platform;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.ServerId;
 import dev.weir.runtime.protocol.StoreProbe;
+import dev.weir.runtime.publish.DeliveryTimer;
 import dev.weir.runtime.restore.SinkNames;
 import dev.weir.runtime.task.ExecutionPlan;
 import java.io.IOException;
@@ -52,6 +53,8 @@ final class ServerProbe {
     }
     for (NamedSink sink : SinkNames.listSinks(plan.getGraph(), probe.output())) {
       if (server.equals(ServerId.ofSink(sink.name()))) sink.sink().checkReachable(sink.streams());
+      else if (server.equals(ServerId.ofSinkLink(sink.name())))
+        sink.sink().checkReachable(sink.streams(), DeliveryTimer.WINDOW_BYTES);
     }
   }
 }

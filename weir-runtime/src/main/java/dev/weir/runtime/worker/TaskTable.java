@@ -80,7 +80,7 @@ final class TaskTable {
       @Nullable String warning,
       boolean awaitsCheckpoint,
       long storedObjectCount,
-      long deliveryNanos) {
+      Map<String, Long> deliveryNanosBySink) {
     List<JobStatus.StageStatus> stages = new ArrayList<>();
     String blockedChannel = "";
     for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
@@ -140,7 +140,7 @@ final class TaskTable {
         blockedChannel,
         awaitsCheckpoint,
         checkpointProgress,
-        deliveryNanos,
+        deliveryNanosBySink,
         sampleInput(nowNanos));
   }
 

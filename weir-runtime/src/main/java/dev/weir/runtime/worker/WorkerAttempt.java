@@ -481,7 +481,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(context.platform().objects()::findOutage);
     if (current == null)
       return new AttemptMetrics(
-          getId(), List.of(), outage.orElse(null), null, "", false, 0, 0, null);
+          getId(), List.of(), outage.orElse(null), null, "", false, 0, Map.of(), null);
     outage =
         outage.or(
             () ->

@@ -256,8 +256,9 @@ final class HungResourceTest {
                   tracked,
                   "beginTransaction",
                   (_, begin) -> {
+                    Object transaction = begin.call();
                     if (isSlow.get()) run.sleepFor(Duration.ofSeconds(8));
-                    return begin.call();
+                    return transaction;
                   });
             });
     run.runScript(

@@ -13,25 +13,37 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A write takes 100 s on any worker, which fails its probes meanwhile. */
+/** The first write takes 100 s, and its worker fails its probes meanwhile. */
 final class SaturatedLinkTest {
   private final CopyingCluster run = new CopyingCluster(2);
   private String writerName = "";
   private int writeCount;
 
-  /** At 2,000 bytes/s, the thresholds of 10, 20, 40 and 80 s each cost one write. */
+  /** The other worker's link is faster by {@code speedFactor}. */
   @ParameterizedTest
-  @CsvSource({", 1", "125000, 1", "32000, 1", "16000, 2", "2000, 5"})
-  void restartsWriteOnlyWhileItsRateIsBelowTheThreshold(
-      @Nullable Long bytesPerSecond, int expectedWriteCount) {
+  @CsvSource({
+    ", 100, 1",
+    "125000, 100, 1",
+    "32000, 1, 1",
+    "16000, 1, 1",
+    "2000, 1, 1",
+    "32000, 3, 1",
+    "32000, 8, 2",
+    "2000, 100, 2"
+  })
+  void restartsWriteOnlyIfAnotherWorkerIsMuchFaster(
+      @Nullable Long bytesPerSecond, int speedFactor, int expectedWriteCount) {
     Sink sink =
         interceptMethod(
             Sink.class,
             run.sink,
             "checkReachable",
-            (_, original) -> {
+            (arguments, original) -> {
               if (writerName.equals(run.loop.getCurrentProcess().getNodeName()))
                 throw new IOException("The probe timed out");
+              if (arguments.length > 1)
+                run.sleepFor(
+                    Duration.ofMillis(1000L * (int) arguments[1] / (bytesPerSecond * speedFactor)));
               return original.call();
             });
     run.sink =
@@ -63,10 +75,10 @@ final class SaturatedLinkTest {
             transaction,
             "writeShards",
             (_, original) -> {
-              int writeNumber = ++writeCount;
+              if (++writeCount > 1) return original.call();
               writerName = run.loop.getCurrentProcess().getNodeName();
               run.sleepFor(Duration.ofSeconds(100));
-              if (writeNumber == writeCount) writerName = "";
+              writerName = "";
               return original.call();
             });
     return interceptMethod(

@@ -235,15 +235,20 @@ public final class KafkaSink implements Sink {
     return true;
   }
 
-  /** Asks each partition's leader and the transaction coordinator, and loads the codecs. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams) throws IOException {
+    checkReachable(streams, ProbeSize.FULL_PACKET_BYTES);
+  }
+
+  /** Asks each partition's leader and the transaction coordinator, and loads the codecs. */
+  @Override
+  public void checkReachable(List<OutputSchema<?>> streams, int byteCount) throws IOException {
     try (RetryingClient client = createClient()) {
       Map<String, OutputTopic> topics =
           new OutputTopics(settings, client).describeTopics(streams, JobHaltedException::new);
       List<TopicPartition> partitions = OutputTopic.listPartitions(topics.values());
       new CommittedRecordReader(client).readLogEnds(partitions);
-      checkBrokerLinks(client, partitions);
+      checkBrokerLinks(client, partitions, byteCount);
       NativeCodecs.PROCESS.loadCodec(
           settings.chooseCompression(client.getBrokerCount(), topics.values()).type().id);
       for (OutputTopic topic : topics.values()) {
@@ -253,8 +258,8 @@ public final class KafkaSink implements Sink {
   }
 
   /** Sends no large request twice, because a broker keeps the connection of each that stalls. */
-  private void checkBrokerLinks(RetryingClient client, List<TopicPartition> partitions)
-      throws IOException {
+  private void checkBrokerLinks(
+      RetryingClient client, List<TopicPartition> partitions, int byteCount) throws IOException {
     Set<Node> brokers =
         client.executeWithRetries(
             "find the leaders and the transaction coordinator",
@@ -268,7 +273,7 @@ public final class KafkaSink implements Sink {
     BrokerLinkProbe.checkLinks(
         client.getBrokerClient(),
         settings.getCommitsTopicName(),
-        brokers.stream().collect(Collectors.toMap(node -> node, _ -> ProbeSize.FULL_PACKET_BYTES)),
+        brokers.stream().collect(Collectors.toMap(node -> node, _ -> byteCount)),
         RetryingClient.REQUEST_TIMEOUT);
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.connectors.kafka.source;
 
 import dev.weir.api.JobHaltedException;
+import dev.weir.connectors.ProbeSize;
 import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.BrokerLinkProbe;
 import dev.weir.connectors.kafka.KafkaLocation;
@@ -286,7 +287,8 @@ final class TopicInspector {
       Fetch fetch =
           new Fetch(taskByPartition.applyAsInt(partition), getLeader(metadata, partition).broker());
       int fetchBytes = bytesByFetch.merge(fetch, FETCH_PARTITION_BYTES, Integer::sum);
-      paddingBytesByBroker.merge(fetch.broker(), fetchBytes, Math::max);
+      paddingBytesByBroker.merge(
+          fetch.broker(), Math.min(fetchBytes, ProbeSize.FULL_PACKET_BYTES), Math::max);
     }
     BrokerLinkProbe.checkLinks(client, topicName, paddingBytesByBroker, REQUEST_TIMEOUT);
   }

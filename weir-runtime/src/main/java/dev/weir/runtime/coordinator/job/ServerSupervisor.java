@@ -6,6 +6,7 @@ import dev.weir.runtime.coordinator.membership.LocalFailureCheck;
 import dev.weir.runtime.coordinator.membership.ProbeRound;
 import dev.weir.runtime.coordinator.membership.ServerComparison;
 import dev.weir.runtime.coordinator.membership.ServerExclusions;
+import dev.weir.runtime.coordinator.membership.ThroughputComparison;
 import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.Command;
@@ -33,8 +34,7 @@ public final class ServerSupervisor {
   /** Above the longest pause between two probes of a server. */
   private static final int PROBE_VALIDITY_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
 
-  /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
-  private static final Duration MIN_SLOW_WRITE_THRESHOLD = Duration.ofSeconds(10);
+  private static final Duration MIN_SILENCE_THRESHOLD = Duration.ofSeconds(10);
 
   /** The attempt gets {@code report} only if {@code check} finds no cut. */
   private record DeferredFailure(
@@ -45,14 +45,16 @@ public final class ServerSupervisor {
   private final PlacementPolicy placements;
   private final ServerExclusions exclusions;
   private final Map<ServerId, ServerComparison> comparisons = new LinkedHashMap<>();
+  private final Map<String, ThroughputComparison> throughputsBySink = new LinkedHashMap<>();
   private final Map<ServerId, Long> passTickCounts = new HashMap<>();
   private final Map<String, WorkerSession> lastFailedWorkersBySink = new HashMap<>();
 
   /**
-   * Doubles with each exclusion during a slow write, until the job keeps up. A write may saturate
-   * the link of whichever worker has it and so fail its probes, and must complete nevertheless.
+   * How long a call to a sink may be silent. It doubles with each exclusion during such a call,
+   * until the job keeps up. A write may saturate the link of whichever worker has it and so fail
+   * its probes, and must complete nevertheless.
    */
-  private Duration slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
+  private Duration silenceThreshold = MIN_SILENCE_THRESHOLD;
 
   /** The worker whose task has failed since the latest publication. */
   private @Nullable WorkerSession lastFailedWorker;
@@ -108,14 +110,15 @@ public final class ServerSupervisor {
   }
 
   void recordPublication(BooleanSupplier isLagHigh) {
-    if (!slowWriteThreshold.equals(MIN_SLOW_WRITE_THRESHOLD) && !isLagHigh.getAsBoolean())
-      slowWriteThreshold = MIN_SLOW_WRITE_THRESHOLD;
+    if (!silenceThreshold.equals(MIN_SILENCE_THRESHOLD) && !isLagHigh.getAsBoolean())
+      silenceThreshold = MIN_SILENCE_THRESHOLD;
     lastFailedWorker = null;
   }
 
   public void recordResult(WorkerSession worker, Report.ServerProbed report) {
     if (report.hasPassed()) passTickCounts.put(report.server(), tickCount);
     comparisons.values().forEach(comparison -> comparison.recordResult(worker, report));
+    throughputsBySink.values().forEach(comparison -> comparison.recordResult(worker, report));
     exclusions.recordResult(worker, report);
     if (deferredFailure != null) deferredFailure.check().recordResult(worker, report);
   }
@@ -148,8 +151,19 @@ public final class ServerSupervisor {
               .flatMap(cut -> excludeWorkers(attempt, cut));
       if (cause.isPresent()) return cause;
     }
+    List<String> sinks = attempt.getOutput().listSinkNames();
+    throughputsBySink.keySet().retainAll(sinks);
+    for (String sink : sinks) {
+      Optional<String> cause =
+          throughputsBySink
+              .computeIfAbsent(
+                  sink, _ -> new ThroughputComparison(ServerId.ofSinkLink(sink), workers))
+              .handleTick(findSlowWrites(attempt, sink), starter)
+              .flatMap(cut -> excludeWorkers(attempt, cut));
+      if (cause.isPresent()) return cause;
+    }
     exclusions.handleTick(
-        servers,
+        Stream.concat(servers.stream(), sinks.stream().map(ServerId::ofSinkLink)).toList(),
         listLiveServers(attempt),
         comparisons.values().stream()
             .map(ServerComparison::getTimeout)
@@ -169,7 +183,7 @@ public final class ServerSupervisor {
   }
 
   private List<WorkerSession> listSuspects(AttemptController attempt, ServerId server) {
-    List<WorkerSession> slowWriters = listSlowWriters(attempt, server);
+    List<WorkerSession> silentWriters = listSilentWriters(attempt, server);
     boolean isRemote = !server.equals(ServerId.DISK);
     WorkerSession failedPublisher =
         server.kind() == ServerId.Kind.SINK && attempt.findSinkOutage(server.name()).isPresent()
@@ -183,7 +197,7 @@ public final class ServerSupervisor {
                             && (worker.equals(lastFailedWorker)
                                 || worker.hasOutage(attempt.getId())))
                         || worker.equals(failedPublisher)
-                        || slowWriters.contains(worker)
+                        || silentWriters.contains(worker)
                         || (server.kind() != ServerId.Kind.SINK
                             && worker.findStall(attempt.getId(), server).isPresent()))
             .toList();
@@ -195,21 +209,28 @@ public final class ServerSupervisor {
     return suspects;
   }
 
-  /** Returns the workers whose call to the sink {@code server} is very slow, or hangs. */
-  private List<WorkerSession> listSlowWriters(AttemptController attempt, ServerId server) {
+  /** Returns the workers whose call to the sink {@code server} hangs. */
+  private List<WorkerSession> listSilentWriters(AttemptController attempt, ServerId server) {
     if (server.kind() != ServerId.Kind.SINK) return List.of();
-    // A slow writer may be the only control for a worker that reports an outage.
-    boolean hasOutage =
-        attempt.getWorkers().stream().anyMatch(worker -> worker.hasOutage(attempt.getId()));
     return attempt.getWorkers().stream()
         .filter(
             worker ->
-                (!hasOutage && worker.hasSlowWrite(attempt.getId(), slowWriteThreshold))
-                    || worker
-                        .findStall(attempt.getId(), server)
-                        .filter(stall -> stall.silenceNanos() > slowWriteThreshold.toNanos())
-                        .isPresent())
+                worker
+                    .findStall(attempt.getId(), server)
+                    .filter(stall -> stall.silenceNanos() > silenceThreshold.toNanos())
+                    .isPresent())
         .toList();
+  }
+
+  /** A write that still makes progress neither fails nor reports an outage, however slow it is. */
+  private static Map<WorkerSession, Duration> findSlowWrites(
+      AttemptController attempt, String sink) {
+    Map<WorkerSession, Duration> windowsByWriter = new LinkedHashMap<>();
+    for (WorkerSession worker : attempt.getWorkers()) {
+      Duration window = worker.getDeliveryDuration(attempt.getId(), sink);
+      if (window.compareTo(ThroughputComparison.TIMEOUT) > 0) windowsByWriter.put(worker, window);
+    }
+    return windowsByWriter;
   }
 
   private Optional<String> excludeWorkers(AttemptController attempt, ServerComparison.Cut cut) {
@@ -218,8 +239,8 @@ public final class ServerSupervisor {
     if (excluded.isEmpty() || !canSpareWorkers(excluded)) return Optional.empty();
     excluded.forEach(worker -> exclusions.excludeWorker(worker, cut.server()));
     lastFailedWorker = null;
-    if (listServers(attempt).stream().anyMatch(sink -> !listSlowWriters(attempt, sink).isEmpty()))
-      slowWriteThreshold = slowWriteThreshold.multipliedBy(2);
+    if (listServers(attempt).stream().anyMatch(sink -> !listSilentWriters(attempt, sink).isEmpty()))
+      silenceThreshold = silenceThreshold.multipliedBy(2);
     return Optional.of(
         "Worker %s cannot reach a store, input or output that worker %s reaches: %s"
             .formatted(

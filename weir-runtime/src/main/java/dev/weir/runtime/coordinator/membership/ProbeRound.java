@@ -25,6 +25,7 @@ public final class ProbeRound {
   private final Scheduler scheduler;
   private final long startNanos;
   private final Map<Key, Boolean> results = new HashMap<>();
+  private final Map<Key, Duration> durations = new HashMap<>();
 
   /** Sends {@code probe} to {@code workers}. */
   public ProbeRound(Command.Probe probe, Collection<WorkerSession> workers, Scheduler scheduler) {
@@ -39,6 +40,7 @@ public final class ProbeRound {
   boolean recordResult(WorkerSession worker, Report.ServerProbed report) {
     if (report.roundNumber() != probe.roundNumber()) return false;
     results.put(new Key(worker, report.server()), report.hasPassed());
+    durations.put(new Key(worker, report.server()), getAge());
     return true;
   }
 
@@ -48,6 +50,11 @@ public final class ProbeRound {
 
   boolean hasPassed(WorkerSession worker, ServerId server) {
     return results.getOrDefault(new Key(worker, server), false);
+  }
+
+  boolean hasPassedWithin(WorkerSession worker, ServerId server, Duration limit) {
+    return hasPassed(worker, server)
+        && durations.getOrDefault(new Key(worker, server), limit).compareTo(limit) < 0;
   }
 
   boolean hasFailed(WorkerSession worker, ServerId server) {

@@ -202,12 +202,13 @@ public final class WorkerSession {
     return streamStalls(attempt).filter(stall -> stall.server().equals(server)).findFirst();
   }
 
-  /** Returns whether the {@code deliveryNanos} of {@code attempt} exceed {@code threshold}. */
-  public boolean hasSlowWrite(AttemptId attempt, Duration threshold) {
-    return heartbeat.attempts().stream()
-        .anyMatch(
-            metrics ->
-                metrics.attempt().equals(attempt) && metrics.deliveryNanos() > threshold.toNanos());
+  /** Returns how long the current write to {@code sink} takes for its window, or zero. */
+  public Duration getDeliveryDuration(AttemptId attempt, String sink) {
+    return Duration.ofNanos(
+        heartbeat.attempts().stream()
+            .filter(metrics -> metrics.attempt().equals(attempt))
+            .mapToLong(metrics -> metrics.deliveryNanosBySink().getOrDefault(sink, 0L))
+            .sum());
   }
 
   /** Returns when a preparation last failed on this worker, or the least value. */
