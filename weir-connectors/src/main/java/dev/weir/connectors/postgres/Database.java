@@ -212,9 +212,11 @@ final class Database implements AutoCloseable {
               IDLE_BACKEND, applicationName);
       if (stalls.isEmpty())
         return Optional.of(new Stall("the server has lost the connection", true));
-      return stalls.contains("")
-          ? Optional.empty()
-          : Optional.of(new Stall(stalls.getFirst(), stalls.getFirst().equals(IDLE_BACKEND)));
+      if (stalls.contains("")) return Optional.empty();
+      // A pooler's idle backends keep the name of their last client.
+      Optional<String> wait =
+          stalls.stream().filter(stall -> !stall.equals(IDLE_BACKEND)).findFirst();
+      return Optional.of(new Stall(wait.orElse(IDLE_BACKEND), wait.isEmpty()));
     } catch (SQLException exception) {
       LOGGER.warn("Cannot check connection {}: {}", applicationName, exception.toString());
       return Optional.of(new Stall("a second connection failed too", false));

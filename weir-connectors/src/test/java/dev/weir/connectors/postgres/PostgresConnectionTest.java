@@ -98,6 +98,22 @@ class PostgresConnectionTest {
     }
   }
 
+  /** A pooler leaves the client's name on each backend that it has used. */
+  @Test
+  void ignoresIdleBackendsWithTheSameNameDuringAWait() throws Exception {
+    try (Database first = openConnection();
+        Database database = openConnection();
+        Database last = openConnection()) {
+      for (Database idle : List.of(first, last))
+        idle.queryValues(
+            "SELECT set_config('application_name', ?, false)", database.getApplicationName());
+      first.queryValues("SELECT pg_advisory_lock(1)");
+
+      assertThatThrownBy(() -> database.queryValues("SELECT pg_advisory_lock(1)"))
+          .hasMessageContaining("waits for a lock");
+    }
+  }
+
   /** The stopped backend never gets the statement, as on a half-open connection. */
   @Test
   void endsCallThatBackendHasNotReceivedBeforeTwoIntervals() throws Exception {

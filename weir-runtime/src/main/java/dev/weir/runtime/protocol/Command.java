@@ -248,6 +248,11 @@ public sealed interface Command {
   /** Has each primary open its sink session, because no earlier attempt is meant to publish. */
   record OpenSink(AttemptId attempt) implements AttemptCommand {}
 
+  /**
+   * Lets the restore end without the readers that cannot open. They then open in the background.
+   */
+  record DeferReaders(AttemptId attempt) implements AttemptCommand {}
+
   /** Checks that the output is not ahead of {@code checkpoints}. */
   record CheckOutput(AttemptId attempt, CheckpointLog checkpoints) implements AttemptCommand {}
 

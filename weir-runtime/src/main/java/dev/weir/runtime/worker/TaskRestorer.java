@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Creates tasks from the deployed checkpoint. Blocks, through outages of the snapshot store and the
@@ -31,6 +32,7 @@ import java.util.Set;
  *
  * @param warmStores each is closed when its task is restored
  * @param openStores receives the store of each restored task; it must be thread-safe
+ * @param mayDeferReaders whether a reader that cannot open does that in the background
  */
 record TaskRestorer(
     Command.Deploy deployment,
@@ -40,7 +42,8 @@ record TaskRestorer(
     Retrier retrier,
     RestoreMeter meter,
     Map<StoreKey, WarmStore> warmStores,
-    Map<StoreKey, KeyedStore> openStores) {
+    Map<StoreKey, KeyedStore> openStores,
+    BooleanSupplier mayDeferReaders) {
   private static final int FIRST_REHEARSAL_CHECKPOINT_COUNT = 4;
 
   static Set<StoreKey> listStoreKeys(Command.Deploy deployment) {
@@ -65,11 +68,12 @@ record TaskRestorer(
   }
 
   private <T> Task restoreSourceTask(int stage, int task, SourceNode<T> node) throws IOException {
+    SourceTask<T> created =
+        new SourceTask<>(environment, stage, task, node, assignPartitions(task, node));
     Task opened =
         retrier.callUntilSuccess(
             "read " + node.source().describeLocation(),
-            new SourceTask<>(environment, stage, task, node, assignPartitions(task, node))
-                ::openReader);
+            () -> created.openReader(mayDeferReaders.getAsBoolean() ? retrier : null));
     meter.recordSourceOpened();
     return opened;
   }

@@ -112,6 +112,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
   private @Nullable CheckpointUploader uploader;
   private Report.@Nullable IntakeChanged reportedIntake;
   private boolean hasReportedTables;
+  private volatile boolean mayDeferReaders;
 
   private final InputChecker inputChecker;
 
@@ -264,7 +265,8 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             retrier,
             restoreMeter,
             warmStores.resultNow(),
-            openStores);
+            openStores,
+            () -> mayDeferReaders);
     parts =
         new Parts(
             environment,
@@ -355,6 +357,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
           getParts().environment().tables().endLoad(end.checkpoint(), end.generations());
       case Command.Start start -> startTasks(start);
       case Command.OpenSink _ -> getParts().publisher().preparePublication(previousSlot);
+      case Command.DeferReaders _ -> mayDeferReaders = true;
       case Command.CheckOutput check -> checkOutput(check);
       case Command.Trigger trigger -> triggerCheckpoint(trigger);
       case Command.CheckInput check -> checkInput(check);

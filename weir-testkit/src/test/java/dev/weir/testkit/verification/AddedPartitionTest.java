@@ -12,6 +12,7 @@ import dev.weir.testkit.simulation.SimulatedSource;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -234,6 +235,26 @@ final class AddedPartitionTest {
           isReaderCutOff = true;
           run.sleepFor(Duration.ofSeconds(30));
           assertThat(CountingCluster.readRows(run.output, "others")).hasSize(500);
+        });
+  }
+
+  /** The simulated reader, like a custom one, cannot open during the outage. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savesCheckpointsAfterARecoveryWhileNoReaderCanOpen(boolean isStopped) {
+    runJob(
+        () -> {
+          startOutage("source", Duration.ofSeconds(100));
+          run.cluster.crashNode("worker0", Duration.ofSeconds(1).toNanos());
+          run.sleepFor(Duration.ofSeconds(10));
+          CompletableFuture<Long> request =
+              isStopped
+                  ? run.getLeader().stopJob(CopyingCluster.JOB_NAME)
+                  : run.getLeader().createSavepoint(CopyingCluster.JOB_NAME);
+          run.sleepFor(Duration.ofSeconds(20));
+
+          assertThat(request).isCompleted();
+          if (!isStopped) run.waitForRows(1000);
         });
   }
 

@@ -95,18 +95,11 @@ public final class KafkaTableSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
-    BackgroundCalls.Call<SourceReader<T>> opener =
-        () ->
-            new KafkaTableReader<>(
-                new TopicLog(unwrapPositions(positions), dataListener),
-                positions.stream().map(TablePosition::decodePosition).toList(),
-                isBounded,
-                dataListener);
-    try {
-      return opener.computeResult();
-    } catch (IOException outage) {
-      return new DeferredReader<>(opener, positions, outage, dataListener);
-    }
+    return new KafkaTableReader<>(
+        new TopicLog(unwrapPositions(positions), dataListener),
+        positions.stream().map(TablePosition::decodePosition).toList(),
+        isBounded,
+        dataListener);
   }
 
   @Override

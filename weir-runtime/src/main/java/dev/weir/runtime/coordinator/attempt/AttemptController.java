@@ -97,6 +97,7 @@ public final class AttemptController {
   private long requestedCheckpoint;
   private int lastAcknowledgerIndex;
   private int pendingTickCount;
+  private int restoreOutageTickCount;
   private List<Long> checkpointProgress = List.of();
 
   /**
@@ -521,6 +522,7 @@ public final class AttemptController {
     checkpointProgress = progress;
     if (!isRunning()) {
       if (savedManifest != null && (areServersReachable || !awaitsServer())) pendingTickCount++;
+      deferReadersIfDue(areServersReachable);
       return;
     }
     advanceProtocol();
@@ -548,12 +550,28 @@ public final class AttemptController {
   private boolean isBlockedByUnreachableSource() {
     if (pending == null || findUncheckedSource().isEmpty() || findOutage().isEmpty()) return false;
     boolean isRequested = requestedCheckpoint >= nextCheckpoint - 1;
-    if (!isRequested
-        && listSavedSources().stream().filter(source -> !source.isTable()).count() == 1)
-      return false;
+    if (!isRequested && countStreams() == 1) return false;
     Duration timeout =
         isRequested || hasSavedCheckpoint ? INPUT_CHECK_TIMEOUT : FIRST_INPUT_CHECK_TIMEOUT;
     return job.leader().getMillisSince(pending.getAcknowledgedNanos()) > timeout.toMillis();
+  }
+
+  /**
+   * A command or another stream must not wait for an input that is down. If a worker passes its
+   * probe, the restore keeps waiting, so that it times out.
+   */
+  private void deferReadersIfDue(boolean areServersReachable) {
+    boolean isBlocking =
+        isDeployed()
+            && !areServersReachable
+            && awaitsServer()
+            && (requestedCheckpoint >= nextCheckpoint || countStreams() > 1);
+    if (isBlocking && ++restoreOutageTickCount == Timeouts.countTicks(INPUT_CHECK_TIMEOUT))
+      broadcastCommand(new Command.DeferReaders(id));
+  }
+
+  private long countStreams() {
+    return listSavedSources().stream().filter(source -> !source.isTable()).count();
   }
 
   private boolean awaitsServer() {

@@ -9,6 +9,7 @@ import dev.weir.api.source.PartitionPosition;
 import dev.weir.api.source.Source;
 import dev.weir.api.source.SourceReader;
 import dev.weir.runtime.checkpoint.PartitionState;
+import dev.weir.runtime.concurrent.Retrier;
 import dev.weir.runtime.exchange.Channel;
 import dev.weir.runtime.exchange.ExchangeMessage;
 import dev.weir.runtime.exchange.Pace;
@@ -135,8 +136,11 @@ public final class SourceTask<T> extends Task {
     }
   }
 
-  /** Opens the reader, before {@link #start}. Blocks. */
-  public SourceTask<T> openReader() throws IOException {
+  /**
+   * Opens the reader, before {@link #start}: in the background if there is a {@code retrier}.
+   * Blocks.
+   */
+  public SourceTask<T> openReader(@Nullable Retrier retrier) throws IOException {
     checkFinishedPartitions();
     List<PartitionPosition> positions =
         cursors.stream()
@@ -144,7 +148,12 @@ public final class SourceTask<T> extends Task {
             .map(cursor -> cursor.captureState(null).position())
             .toList();
     try {
-      if (!positions.isEmpty()) reader = source.openReader(positions, this::wakeUp);
+      if (!positions.isEmpty())
+        reader =
+            retrier == null
+                ? source.openReader(positions, this::wakeUp)
+                : DeferredReader.openReader(
+                    source, positions, this::wakeUp, retrier, environment.platform().scheduler());
     } catch (JobHaltedException halt) {
       throw adaptHalt(halt);
     }
