@@ -11,6 +11,7 @@ import dev.weir.runtime.control.SavepointOrigin;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.testkit.simulation.ClusterClient;
 import dev.weir.testkit.simulation.ClusterSettings;
+import dev.weir.testkit.simulation.RemoteService;
 import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All workers copy the state from which a job starts, in parts that a cancel ends. */
 final class OriginCopyTest {
@@ -49,6 +52,39 @@ final class OriginCopyTest {
           setCopyTime(Duration.ZERO);
           assertExactContinuation();
           assertThat(submission).isCompleted();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesBesideTwoWorkersThatLackTheStore(boolean isOnlyWriteFailing) {
+    runCopy(
+        () -> {
+          setCopyTime(Duration.ZERO);
+          RemoteService store = run.cluster.getService("objects");
+          for (String worker : List.of("worker0", "worker1")) {
+            if (isOnlyWriteFailing) store.startWriteOutage(worker);
+            else store.startOutage(worker, Duration.ofHours(1).toNanos());
+          }
+          run.sleepFor(COPY_TIME.plusSeconds(30));
+          assertThat(submission).isCompleted();
+          assertExactContinuation();
+        });
+  }
+
+  @Test
+  void repeatsFailedCopiesUnderNewNames() {
+    runCopy(
+        () -> {
+          setCopyTime(Duration.ZERO);
+          RemoteService store = run.cluster.getService("objects");
+          for (int index = 0; index < WORKER_COUNT; index++)
+            store.startWriteOutage("worker" + index);
+          run.sleepFor(COPY_TIME.plusSeconds(5));
+          for (int index = 0; index < WORKER_COUNT; index++) store.endOutage("worker" + index);
+          run.waitForStatus(_ -> submission.isDone());
+          assertThat(listCopies()).anyMatch(name -> name.contains("-try"));
+          assertExactContinuation();
         });
   }
 

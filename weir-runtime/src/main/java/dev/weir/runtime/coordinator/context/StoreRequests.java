@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ public final class StoreRequests {
 
   private static final int MAX_FAILURE_COUNT = 2;
 
+  /** Applies to an outage while a worker whose latest request has succeeded is untried. */
+  private static final int MAX_OUTAGE_COUNT = 4;
+
   /** Covers the restart of a worker. */
   private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
 
@@ -47,7 +51,7 @@ public final class StoreRequests {
     /** An operator waits. */
     FOREGROUND(MAX_REQUESTS_PER_WORKER, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(2)),
     /** Long requests that write, so a repetition leaves garbage. */
-    BULK(1, Integer.MAX_VALUE, Duration.ofMinutes(2)),
+    BULK(1, Integer.MAX_VALUE, Duration.ofSeconds(15)),
     BACKGROUND(1.0 / 8, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(10));
 
     private final double requestsPerWorker;
@@ -82,6 +86,12 @@ public final class StoreRequests {
   /** The requests of one operation. The first failure fails all of them. */
   public final class Group {
     private final Deque<Request> queue = new ArrayDeque<>();
+
+    /**
+     * Whether each worker's latest answer was a success. An idle worker may be cut off unnoticed.
+     */
+    private final Map<WorkerSession, Boolean> outcomesByWorker = new HashMap<>();
+
     private Priority priority;
     private int runningCount;
     private Optional<RequestException> failure = Optional.empty();
@@ -136,12 +146,10 @@ public final class StoreRequests {
   public void handleReport(WorkerSession worker, Report.StoreReport report) {
     Request request = runningRequests.get(report.requestId());
     if (request == null || !releaseWorker(request, worker)) return;
+    request.group.outcomesByWorker.put(worker, !(report instanceof Report.StoreRequestFailed));
     if (report instanceof Report.StoreRequestFailed failed) {
       request.failedWorkers.add(worker);
-      boolean isFinal =
-          request.failedWorkers.size() >= MAX_FAILURE_COUNT
-              || workers.listResponsive().stream().noneMatch(request::isUntriedOn);
-      if (!isFinal) requeueIfIdle(request);
+      if (!isFinal(request, failed)) requeueIfIdle(request);
       else if (request.runningWorkers.isEmpty() && !request.result.isDone()) {
         RequestException cause =
             RequestException.createFailure(failed.isOutage(), failed.message());
@@ -152,6 +160,17 @@ public final class StoreRequests {
       request.result.complete(report);
     }
     sendQueuedRequests();
+  }
+
+  private boolean isFinal(Request request, Report.StoreRequestFailed failure) {
+    List<WorkerSession> untried =
+        workers.listResponsive().stream().filter(request::isUntriedOn).toList();
+    boolean mayBeLocal =
+        failure.isOutage()
+            && untried.stream()
+                .anyMatch(worker -> request.group.outcomesByWorker.getOrDefault(worker, false));
+    return untried.isEmpty()
+        || request.failedWorkers.size() >= (mayBeLocal ? MAX_OUTAGE_COUNT : MAX_FAILURE_COUNT);
   }
 
   public void handleWorkerLoss(WorkerSession worker) {
@@ -221,6 +240,7 @@ public final class StoreRequests {
         .filter(request::isUntriedOn)
         .min(
             Comparator.comparing((WorkerSession worker) -> !worker.isPreferred())
+                .thenComparing(worker -> !request.group.outcomesByWorker.getOrDefault(worker, true))
                 .thenComparingInt(this::getRunningCount));
   }
 
