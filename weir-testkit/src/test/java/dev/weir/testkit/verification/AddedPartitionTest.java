@@ -84,7 +84,7 @@ final class AddedPartitionTest {
           segments.addPartition(CountingCluster.listEntries(0, 10), 1, 1);
           run.submitJob(2);
           for (int index = 1; index < 60; index++) {
-            segments.addPartition(CountingCluster.listEntries(10 * index, 10 * index + 10), 1, 1);
+            segments.addPartition(CountingCluster.listEntries(10L * index, 10L * index + 10), 1, 1);
             run.sleepFor(Duration.ofMillis(500));
           }
           assertThat(countRows()).isGreaterThan(400);
