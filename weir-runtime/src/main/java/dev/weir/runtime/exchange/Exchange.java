@@ -140,6 +140,14 @@ public final class Exchange {
     sendMessages(shuffle);
   }
 
+  /** Returns each window to at most its first size, before records of an unknown cost are sent. */
+  public synchronized void discardWindowGrowth() {
+    for (Shuffle shuffle : shufflesByStage.values()) {
+      shuffle.getAccount().discardWindowGrowth(scheduler.getNanos());
+      sendMessages(shuffle);
+    }
+  }
+
   /** Gives more credit to the tasks that have yet to send the barrier of {@code checkpoint}. */
   public synchronized void recordTrigger(long checkpoint) {
     for (Shuffle shuffle : shufflesByStage.values()) {

@@ -71,6 +71,10 @@ final class SendAccount {
     slowestTask = request.slowestCredit.slowestTask();
   }
 
+  void discardWindowGrowth(long nowNanos) {
+    window.discardGrowth(junction.getLedger().getSentByteCount(), nowNanos);
+  }
+
   /** Applies the junction's current byte counts, and returns whether a task may continue. */
   boolean updateLimits(long nowNanos) {
     CreditLedger ledger = junction.getLedger();

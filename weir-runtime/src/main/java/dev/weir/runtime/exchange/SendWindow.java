@@ -47,6 +47,11 @@ final class SendWindow {
   private final long minBytes;
   private final long efficientBytes;
   private long windowBytes;
+  private long firstWindowBytes;
+
+  /** Earlier requests had records of another cost, so they do not change the window. */
+  private long discardNanos;
+
   private boolean isLinkSaturated;
   private long sampleStartNanos;
   private long sampleStartByteCount;
@@ -64,7 +69,9 @@ final class SendWindow {
     minBytes = (long) MIN_BYTES_PER_TASK * localTaskCount;
     efficientBytes = (long) EFFICIENT_FRAME_BYTES * Math.max(1, policy.linkCount());
     windowBytes = (long) INITIAL_BYTES_PER_TASK * localTaskCount;
+    firstWindowBytes = windowBytes;
     sampleStartNanos = nowNanos;
+    discardNanos = nowNanos;
   }
 
   long getWindowBytes() {
@@ -87,6 +94,15 @@ final class SendWindow {
   /** With {@link #getAlignmentBytes}, the first checkpoint gets at least the initial window. */
   void setBytesPerTask(long byteCount) {
     windowBytes = Math.max(byteCount, INITIAL_BYTES_PER_TASK / MAX_GROWTH_FACTOR) * localTaskCount;
+    firstWindowBytes = windowBytes;
+  }
+
+  /** Returns to at most the size that the window had at the start of the attempt. */
+  void discardGrowth(long sentByteCount, long nowNanos) {
+    windowBytes = Math.min(windowBytes, firstWindowBytes);
+    discardNanos = nowNanos;
+    sampleStartNanos = nowNanos;
+    sampleStartByteCount = sentByteCount;
   }
 
   /** Returns the bytes after which credit is requested, so that several requests overlap. */
@@ -103,6 +119,7 @@ final class SendWindow {
    * Adapts the window to a completed request. One from before the last adaptation cannot shrink it.
    */
   void recordCredit(CreditLedger.Request request, long sentByteCount, long nowNanos) {
+    if (request.sentNanos - discardNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     isLinkSaturated = delayNanos - request.slowestCredit.queueNanos() >= maxRoundTripNanos;
     long roundTripNanos =

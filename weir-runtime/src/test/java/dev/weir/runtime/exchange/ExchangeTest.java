@@ -250,6 +250,25 @@ class ExchangeTest {
     return model.creditCount;
   }
 
+  /** Table rows are cheap, and the stream's records that follow them are not. */
+  @Test
+  void discardsWindowOfTableLoad() {
+    ClusterModel model = createModel(2, 2);
+    model.setCapacityPerTask(20_000);
+    model.setInputRate(UNLIMITED_RATE);
+    model.runCheckpoints(3);
+    model.setInputRate(0);
+    model.senders.forEach(sender -> sender.availableCount = 0);
+    model.runCheckpoint();
+
+    model.exchanges.forEach(Exchange::discardWindowGrowth);
+    model.setCapacityPerTask(200);
+    model.setInputRate(UNLIMITED_RATE);
+    model.runFor(Duration.ofMillis(200));
+
+    assertThat(model.runCheckpoints(10)).isLessThan(Duration.ofSeconds(2));
+  }
+
   private static ClusterModel createModel(int workerCount, int parallelism) {
     return new ClusterModel(Routes.createRoutes(workerCount), parallelism, HEAP_LIMIT_BYTES, 1);
   }

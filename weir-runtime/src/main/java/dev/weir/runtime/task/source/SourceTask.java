@@ -64,6 +64,7 @@ public final class SourceTask<T> extends Task {
   private volatile boolean isFinished;
   private volatile boolean isTableLoaded;
   private boolean isTableStartDue;
+  private boolean wasWaitingForTables;
   private volatile boolean hasReachedReplayTarget;
   private volatile long idleClock = EventTime.NO_CLOCK;
 
@@ -73,6 +74,7 @@ public final class SourceTask<T> extends Task {
   private double backlogFraction;
   private int nextCursorIndex;
   private int readRecordCount = 16;
+  private double shuffledBytesPerRecord;
   private @Nullable Pace lastPace;
   private long paceChangeNanos;
   private Pace sentPace = Pace.NO_BACKLOG;
@@ -249,6 +251,10 @@ public final class SourceTask<T> extends Task {
       if (chain.hasCalls()) return false;
       injectBarrier();
     }
+    // The windows have adapted to table rows, which call no function.
+    boolean isWaiting = isWaitingForTables();
+    if (wasWaitingForTables && !isWaiting) environment.exchange().discardWindowGrowth();
+    wasWaitingForTables = isWaiting;
     SourceReader<T> openReader = reader;
     if (openReader == null) return false;
     if (isOutageDue) {
@@ -256,7 +262,7 @@ public final class SourceTask<T> extends Task {
       outage = openReader.findOutage().orElse(null);
     }
     advanceTracker.sampleEndOffsets();
-    if (isWaitingForTables()) return false;
+    if (isWaiting) return false;
     if (environment.gate().isAfterLastCheckpoint(checkpoint)) return false;
     boolean hasProgress =
         !isBackPressured(false)
@@ -271,6 +277,7 @@ public final class SourceTask<T> extends Task {
   }
 
   private boolean readNextPartition(SourceReader<T> openReader) throws IOException {
+    limitReadsToWindow();
     Pace pace = paceSupplier.get().computeMinimum(computePace());
     DriftLimit limit = selectDriftLimit(pace);
     boolean hasProgress = false;
@@ -358,10 +365,16 @@ public final class SourceTask<T> extends Task {
   /** Credit and triggers are checked only between reads, so one read must be small and short. */
   private void resizeReads(int count, long durationNanos, long byteCount) {
     long fittingCount = count * MAX_READ_NANOS / Math.max(1, durationNanos);
-    if (byteCount > 0)
-      fittingCount = Math.min(fittingCount, (long) count * chain.getStepBytes() / byteCount);
+    shuffledBytesPerRecord = (double) byteCount / count;
     readRecordCount =
         Math.clamp(fittingCount, 1, Math.min(2 * readRecordCount, MAX_READ_RECORD_COUNT));
+  }
+
+  /** Precedes a read, because a window may have shrunk while the task waited for credit. */
+  private void limitReadsToWindow() {
+    if (shuffledBytesPerRecord <= 0) return;
+    readRecordCount =
+        Math.clamp((long) (chain.getStepBytes() / shuffledBytesPerRecord), 1, readRecordCount);
   }
 
   /**
