@@ -6,9 +6,12 @@
 
 **Cause.** A cancel only set a flag, which a task reads between its steps.
 
-**Fix.** If the step of a cancelled task has not ended after 2 s, a new thread takes its position in `StickyThreadPool`, and the old one is interrupted. That also covers the tasks of a restart.
-The delay spares the thread-local values of other jobs at an ordinary cancel. The interrupt is sent under the pool's lock, so it cannot reach another task's step.
+**Fix.** If the step of a cancelled task has not ended after 2 s, a new thread takes its position in `StickyThreadPool`. That also covers the tasks of a restart.
+The delay spares the thread-local values of other jobs at an ordinary cancel.
 
-**Cost.** A call that ignores the interrupt keeps one thread and its task's memory until it returns.
+**A regression.** The first version also interrupted the old thread. Its independent test killed a worker while a static initializer ran for 8 s (`interrupted-initializer-halts-job`).
+The interrupt made the class unusable for the next attempt, and the job halted. An interrupt also closes a channel that the attempts share. It is no longer sent.
 
-**Test.** `TaskThreadTest.replacesAndInterruptsThreadThatCancelledTaskBlocks`.
+**Cost.** A blocked call keeps one thread and its task's memory until it returns.
+
+**Test.** `TaskThreadTest.replacesThreadOfCancelledTaskWithoutInterrupt`.

@@ -45,7 +45,10 @@ final class StickyThreadPool {
     threads.forEach(PoolThread::startThread);
   }
 
-  /** Returns the executor of one task. {@code cancelTimer} delays the interrupt after a cancel. */
+  /**
+   * Returns the executor of one task. {@code cancelTimer} delays the replacement of its thread
+   * after a cancel.
+   */
   TaskExecutor createExecutor(Executor cancelTimer) {
     lock.lock();
     try {
@@ -126,17 +129,19 @@ final class StickyThreadPool {
 
     @Override
     public void cancelAction() {
-      if (runner.get() != null) cancelTimer.execute(this::interruptRunner);
+      if (runner.get() != null) cancelTimer.execute(this::replaceRunner);
     }
 
-    /** The interrupted thread takes no further action, unless no other can be started. */
-    private void interruptRunner() {
+    /**
+     * The thread is not interrupted, because that could break what the job's next attempt shares
+     * with this one, such as a class that is being initialized or a channel.
+     */
+    private void replaceRunner() {
       lock.lock();
       try {
         Thread blockedThread = runner.get();
-        if (blockedThread == null || isClosed) return;
-        if (blockedThread.equals(thread.runner)) thread.tryStartThread();
-        blockedThread.interrupt();
+        if (blockedThread != null && blockedThread.equals(thread.runner) && !isClosed)
+          thread.tryStartThread();
       } finally {
         lock.unlock();
       }

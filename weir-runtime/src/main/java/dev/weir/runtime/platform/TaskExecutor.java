@@ -6,8 +6,8 @@ import java.util.concurrent.Executor;
 @FunctionalInterface
 public interface TaskExecutor extends Executor {
   /**
-   * Declares that the task is cancelled. An action that does not end soon is interrupted, and no
-   * longer holds a thread that other tasks share.
+   * Declares that the task is cancelled. If its action does not end soon, the pool replaces that
+   * thread.
    */
   default void cancelAction() {}
 }

@@ -6,36 +6,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.runtime.concurrent.JobScheduler;
 import dev.weir.runtime.concurrent.Retrier;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class TaskThreadTest {
-  /** The action ignores its interrupt until the other task has run. */
   @Test
-  void replacesAndInterruptsThreadThatCancelledTaskBlocks() throws Exception {
+  void replacesThreadOfCancelledTaskWithoutInterrupt() throws Exception {
     try (ThreadScheduler scheduler = new ThreadScheduler(1)) {
       CountDownLatch callStart = new CountDownLatch(1);
-      CompletableFuture<Boolean> isOtherInterrupted = new CompletableFuture<>();
+      CountDownLatch otherTaskStart = new CountDownLatch(1);
       FutureTask<Boolean> blockedTask =
           new FutureTask<>(
               () -> {
                 callStart.countDown();
-                var _ = isOtherInterrupted.join();
-                while (!Thread.interrupted()) LockSupport.park();
-                return true;
+                return otherTaskStart.await(1, MINUTES) && !Thread.interrupted();
               });
       TaskExecutor executor = new JobScheduler(scheduler).getTaskExecutor();
       executor.execute(blockedTask);
       assertThat(callStart.await(1, MINUTES)).isTrue();
-      scheduler.getTaskExecutor().execute(() -> isOtherInterrupted.complete(Thread.interrupted()));
+      scheduler.getTaskExecutor().execute(otherTaskStart::countDown);
 
       executor.cancelAction();
 
-      assertThat(isOtherInterrupted.get(1, MINUTES)).isFalse();
-      assertThat(blockedTask.get(1, MINUTES)).isTrue();
+      assertThat(blockedTask.get(2, MINUTES)).isTrue();
     }
   }
 
