@@ -10,7 +10,7 @@
 
 **Rejected.** An aborted record is visible with Kafka's default isolation. A topic has no free-form settings. A consumer group's metadata needs a further ACL. The other job's commit records list the topic, but only after its first publication.
 
-**Cost.** Eight requests at a submission with a named topic, whose partition 0 then starts at offset 1. The mark of a deleted job refuses another prefix until its records are deleted, or its id expires after 7 days.
+**Cost.** Eight requests at a submission with a named topic, whose partition 0 then starts at offset 1. The mark of a deleted job refuses another prefix until the topic is recreated, or its id expires after 7 days.
 Simultaneous submissions, and principals that may not describe each other's ids, still get the halt.
 
 **Test.** `PartialAbortTest.refusesEmptyTopicThatAnotherOutputHasNamed`.

@@ -39,7 +39,7 @@ record TopicOwner(SinkSettings settings, RetryingClient client, String topicName
     for (String id : listMarks(readTail())) {
       if (id.equals(getOwnId())) continue;
       throw new ConfigurationException(
-          "Topic %s was named by the Weir output with the transactional id %s. A topic belongs to one stream; choose another, or delete its records if that job has ended."
+          "Topic %s was named by the Weir output with the transactional id %s. A topic belongs to one stream; choose another, or, if that job has ended, delete the topic and create it again."
               .formatted(topicName, id.substring(0, id.length() - ID_SUFFIX.length())));
     }
   }
