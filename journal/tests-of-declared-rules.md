@@ -10,7 +10,7 @@ Two testers who wrote none of the code ran real processes, from `ccb6fdbb` to `2
 | An old stray clock behind 10,000 offsets was kept unread | Yes | [Checked](clock-start.md) like any other |
 | `weir run --from-import` did not resume | No | Fixed |
 | A read-only callback halted with a shuffled upsert stream | No | It then runs before the barrier |
-| A long key with the long key columns `day, id` halts | No | Kept, with an upgrade step. A sound remedy: tasks report the columns that matched, and the leader intersects them |
+| A long key with the long key columns `day, id` halts | No | [Fixed](bug-upsert-key-in-later-column-halts.md) |
 | A savepoint beside `weir delete` entered the deleted record | No | The write checks the job's id |
 
 No violation was found in 124 commands through 25 faults of the leader, in the meter job from Kafka to Kafka with 4 and 18 workers under faults, or in `weir chaos`.

@@ -200,6 +200,7 @@ public sealed interface Report {
       List<SourceSnapshot> sources,
       List<OperatorSnapshot> operators,
       List<StagedPart> output,
+      List<UpsertKeyColumns> keyColumns,
       ObjectChanges objects,
       Map<String, Long> storeRequestCounts,
       CheckpointTimings timings,

@@ -27,6 +27,7 @@ import dev.weir.runtime.operator.Operator;
 import dev.weir.runtime.operator.OperatorException;
 import dev.weir.runtime.operator.RecordSizeSampler;
 import dev.weir.runtime.operator.SummationOperator;
+import dev.weir.runtime.protocol.UpsertKeyColumns;
 import dev.weir.runtime.staging.OutputStager;
 import dev.weir.runtime.staging.TaskOutput;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public final class OperatorChain {
   private final SortedMap<Integer, GroupingOperator<?>> groupingsByNode = new TreeMap<>();
   private final List<ShuffleWriter<?>> writers = new ArrayList<>();
   private final List<OutputStager<?>> stagers = new ArrayList<>();
+  private final List<UpsertKeyCheck<?>> keyChecks = new ArrayList<>();
   private final Runnable resultListener;
   private @Nullable AsyncCalls asyncCalls;
   private Pace sentPace = Pace.NO_BACKLOG;
@@ -215,7 +217,12 @@ public final class OperatorChain {
   /** Detaches the rows of the checkpoint whose barrier was sent last. */
   Supplier<TaskOutput> detachOutput() {
     List<Supplier<TaskOutput>> outputs = stagers.stream().map(OutputStager::detachRows).toList();
-    return () -> TaskOutput.concatenateOutputs(outputs.stream().map(Supplier::get).toList());
+    List<UpsertKeyColumns> keyColumns =
+        keyChecks.stream().flatMap(UpsertKeyCheck::streamColumns).toList();
+    return () ->
+        new TaskOutput(
+            TaskOutput.concatenateOutputs(outputs.stream().map(Supplier::get).toList()).chunks(),
+            keyColumns);
   }
 
   /** Announces that only checkpoint callbacks add rows to the next checkpoint from now on. */
@@ -343,6 +350,7 @@ public final class OperatorChain {
     stagers.add(stager);
     if (!node.checksKey()) return stager;
     UpsertKeyCheck<T> keyCheck = new UpsertKeyCheck<>(node.schema());
+    keyChecks.add(keyCheck);
     return row -> {
       stager.processRecord(row);
       keyCheck.checkRow(Objects.requireNonNull(keyedContext).getKey(), row);

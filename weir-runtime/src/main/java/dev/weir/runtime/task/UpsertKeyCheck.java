@@ -2,28 +2,29 @@ package dev.weir.runtime.task;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
-import dev.weir.api.internal.ColumnValues;
 import dev.weir.api.sink.Column;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
+import dev.weir.runtime.protocol.UpsertKeyColumns;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the key columns of an upsert row hold the key of the function that emits it, so that
  * no other task can have a row with the same upsert key.
  *
- * <p>Invariant: the column of each part of the key depends only on names and types, never on the
- * rows seen, so all tasks compare the same columns.
+ * <p>Invariant: a part of the key keeps only the columns that have held it in every row. The leader
+ * saves a checkpoint only if all tasks have kept a common one; see {@link UpsertKeyColumns}.
  */
 final class UpsertKeyCheck<T> {
-  private record ColumnPair<T>(Column<Object> keyPart, Column<T> rowColumn) {
+  private record ColumnPair<T>(Column<Object> keyPart, Column<T> rowColumn, int columnIndex) {
     boolean hasEqualValues(Object key, T row) {
       return (keyPart instanceof Column.OfLong<Object> longPart
               && rowColumn instanceof Column.OfLong<T> longColumn)
@@ -41,9 +42,13 @@ final class UpsertKeyCheck<T> {
     }
   }
 
+  /** One part of the key, and the pairs whose column has held it so far. */
+  private record Part<T>(String name, List<ColumnPair<T>> pairs) {}
+
   private final OutputSchema<T> schema;
+  private final Map<Class<?>, List<Part<T>>> partsByKeyClass = new LinkedHashMap<>();
   private @Nullable Class<?> keyClass;
-  private List<ColumnPair<T>> pairs = List.of();
+  private List<Part<T>> parts = List.of();
 
   UpsertKeyCheck(OutputSchema<T> schema) {
     this.schema = schema;
@@ -51,41 +56,39 @@ final class UpsertKeyCheck<T> {
 
   void checkRow(Object key, T row) {
     if (key.getClass() != keyClass) {
-      pairs = pairColumns(key);
       keyClass = key.getClass();
+      parts = partsByKeyClass.computeIfAbsent(keyClass, _ -> pairColumns(key));
     }
-    for (int index = 0; index < pairs.size(); index++) {
-      ColumnPair<T> pair = pairs.get(index);
-      if (!pair.hasEqualValues(key, row))
-        throw createHalt(
-            "the column " + pair.rowColumn().name() + " differs from the function's key");
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      List<ColumnPair<T>> pairs = parts.get(partIndex).pairs();
+      for (int index = pairs.size() - 1; index >= 0; index--) {
+        if (!pairs.get(index).hasEqualValues(key, row)) pairs.remove(index);
+      }
+      if (pairs.isEmpty()) throw createHalt("no key column holds the function's key in all rows");
     }
   }
 
-  /**
-   * Pairs each part with the key column of its name, else the first of its type, else the first.
-   */
-  private List<ColumnPair<T>> pairColumns(Object key) {
-    List<ColumnPair<T>> result = new ArrayList<>();
-    List<Column<T>> freeColumns = new ArrayList<>(schema.keyColumns());
-    List<Column<Object>> freeParts = new ArrayList<>(listKeyParts(key));
-    List<BiPredicate<Column<Object>, Column<T>>> rules =
-        List.of(
-            (part, column) -> part.name().equals(column.name()),
-            (part, column) ->
-                ColumnValues.Type.fromColumn(part) == ColumnValues.Type.fromColumn(column),
-            (_, _) -> true);
-    for (BiPredicate<Column<Object>, Column<T>> rule : rules) {
-      for (Column<Object> part : List.copyOf(freeParts)) {
-        Optional<Column<T>> column =
-            freeColumns.stream().filter(free -> rule.test(part, free)).findFirst();
-        if (column.isEmpty()) continue;
-        result.add(new ColumnPair<>(part, column.get()));
-        freeColumns.remove(column.get());
-        freeParts.remove(part);
-      }
+  /** Returns the columns that each part has kept. */
+  Stream<UpsertKeyColumns> streamColumns() {
+    return partsByKeyClass.values().stream()
+        .flatMap(List::stream)
+        .map(
+            part ->
+                new UpsertKeyColumns(
+                    schema.name(),
+                    part.name(),
+                    part.pairs().stream().mapToLong(pair -> 1L << pair.columnIndex()).sum()));
+  }
+
+  /** Pairs each part with every key column. */
+  private List<Part<T>> pairColumns(Object key) {
+    List<Part<T>> result = new ArrayList<>();
+    for (Column<Object> keyPart : listKeyParts(key)) {
+      List<ColumnPair<T>> pairs = new ArrayList<>();
+      for (int index = 0; index < Math.min(Long.SIZE, schema.keyColumns().size()); index++)
+        pairs.add(new ColumnPair<>(keyPart, schema.keyColumns().get(index), index));
+      result.add(new Part<>(key.getClass().getName() + " " + keyPart.name(), pairs));
     }
-    if (!freeParts.isEmpty()) throw createHalt("it has fewer key columns than the function's key");
     return result;
   }
 
@@ -115,9 +118,6 @@ final class UpsertKeyCheck<T> {
   }
 
   private JobHaltedException createHalt(String cause) {
-    return new JobHaltedException(
-        "Cannot confirm that one task writes each key of the upsert stream %s: %s. Upgrade to a job that calls writeShuffledUpserts (for a group, writeUpsertsByDerivedKey) instead of writeUpserts for the key columns %s."
-            .formatted(
-                schema.name(), cause, schema.keyColumns().stream().map(Column::name).toList()));
+    return UpsertKeyColumns.createHalt(schema.name(), cause);
   }
 }

@@ -10,6 +10,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.CheckpointTimings;
 import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.UpsertKeyColumns;
 import dev.weir.runtime.publish.Chunk;
 import dev.weir.runtime.publish.SpilledOutput;
 import dev.weir.runtime.publish.StagedOutput;
@@ -84,6 +85,7 @@ final class CheckpointUploader {
   private CheckpointTimings timings = CheckpointTimings.ZERO;
   private long lastSnapshotNanos = Long.MIN_VALUE;
   private @Nullable String haltMessage;
+  private List<UpsertKeyColumns> keyColumns = List.of();
 
   /** Creates an uploader that passes its reports to {@code resultHandler}. */
   CheckpointUploader(
@@ -170,6 +172,7 @@ final class CheckpointUploader {
     earlyObjectCount = objectCount;
     TaskOutput output = TaskOutput.concatenateOutputs(List.copyOf(outputsByTask.values()));
     outputsByTask.clear();
+    keyColumns = output.keyColumns();
     SpilledOutput spilled = environment.stagedOutput().removeSpilledOutput(checkpoint);
     spilledParts = spilled.listParts();
     List<Chunk> chunks = spilled.takePool();
@@ -311,6 +314,7 @@ final class CheckpointUploader {
             List.copyOf(sourcesByTask.values()),
             List.copyOf(operatorsByTask.values()),
             listOutputParts(),
+            keyColumns,
             objects.takeChanges(referencedNames),
             objects.takeRequestCounts(),
             timings.mergeWith(new CheckpointTimings(0, 0, 0, uploadMillis, "")),

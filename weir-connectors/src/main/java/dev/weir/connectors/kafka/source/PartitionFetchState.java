@@ -92,6 +92,7 @@ final class PartitionFetchState {
     }
     long nextOffset = position.getOffset();
     int recordEpoch = position.getLeaderEpoch();
+    boolean hasChangedEpoch = false;
     for (int index = bytes.position();
         index < bytes.position() + range.lengthBytes();
         index += BatchHeader.getBatchBytes(bytes, index)) {
@@ -102,11 +103,13 @@ final class PartitionFetchState {
       if (currentLeaderEpoch != KafkaPosition.NO_EPOCH && recordEpoch > currentLeaderEpoch) {
         // A position with that epoch would take all later metadata for stale.
         BatchHeader.setLeaderEpoch(bytes, index, KafkaPosition.NO_EPOCH);
-        return queueBatches(result, memory);
+        hasChangedEpoch = true;
       }
       nextOffset = BatchHeader.getNextOffset(bytes, index);
       memory.codecs.loadCodec(topicName, BatchHeader.getCompressionId(bytes, index));
     }
+    if (hasChangedEpoch)
+      range = BatchRange.scanBatches(bytes, position, AbortedTransactions.listTransactions(result));
     lastBatchMillis = MonotonicTime.INSTANCE.milliseconds();
     if (queue.reserveChunk(memory.arrays.computeLength(range.lengthBytes()))) {
       queue.addChunk(

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -94,6 +95,35 @@ final class FailedFollowerTest {
         assertThat(KafkaPosition.decodePosition(next.reader.getPosition(0)).leaderEpoch()).isZero();
       }
     }
+  }
+
+  @Test
+  void savesNoImpossibleEpochOfLeadersBatch() throws Exception {
+    List<String> expectedRecords = createTopicWithRecords();
+    Path log =
+        cluster
+            .getBroker(0)
+            .getDataDirectory()
+            .resolve(topic.name + "-0/" + "0".repeat(20) + ".log");
+    try (FileChannel channel = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      for (long batchIndex : listBatchIndexes(log))
+        channel.write(ByteBuffer.wrap(new byte[] {1}), batchIndex + 14);
+    }
+    try (ReaderDriver driver = new ReaderDriver(topic.createUnboundedSource("direct"))) {
+      assertThat(driver.readToOffset(0, 10)).isEqualTo(expectedRecords);
+      assertThat(KafkaPosition.decodePosition(driver.reader.getPosition(0)).leaderEpoch())
+          .isEqualTo(KafkaPosition.NO_EPOCH);
+      topic.appendValues(0, List.of("later"));
+      assertThat(driver.readToOffset(0, 11)).endsWith("10=later");
+    }
+  }
+
+  private static List<Long> listBatchIndexes(Path log) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(log));
+    List<Long> indexes = new ArrayList<>();
+    for (int index = 0; index < bytes.limit(); index += BatchHeader.getBatchBytes(bytes, index))
+      indexes.add((long) index);
+    return indexes;
   }
 
   private Path getFollowerLog() {

@@ -240,8 +240,10 @@ public final class AttemptController {
         if (pending != null
             && pending.addAcknowledgement(workerIndex, acknowledgement, job.leader().getNanos())) {
           trace.recordAcknowledged(acknowledgement.checkpoint(), worker.getName());
-          isManifestDue = true;
           lastAcknowledgerIndex = workerIndex;
+          pending
+              .findKeyConflict()
+              .ifPresentOrElse(listener::handleFailure, () -> isManifestDue = true);
         }
       }
       case Report.Failed failed

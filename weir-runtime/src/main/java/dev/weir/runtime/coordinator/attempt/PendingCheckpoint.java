@@ -10,7 +10,9 @@ import dev.weir.runtime.collection.ObjectChanges;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.platform.Scheduler;
 import dev.weir.runtime.protocol.CheckpointTimings;
+import dev.weir.runtime.protocol.Failure;
 import dev.weir.runtime.protocol.Report;
+import dev.weir.runtime.protocol.UpsertKeyColumns;
 import dev.weir.state.StateHandle;
 import dev.weir.state.storage.ObjectNames;
 import java.util.BitSet;
@@ -105,6 +107,13 @@ final class PendingCheckpoint {
     return IntStream.range(0, workerCount)
         .filter(index -> !acknowledgements.containsKey(index))
         .findFirst();
+  }
+
+  /** Returns why the checkpoint must not be saved, if two tasks may have written one upsert key. */
+  Optional<Failure> findKeyConflict() {
+    return UpsertKeyColumns.findConflict(
+            acknowledgements.values().stream().flatMap(each -> each.keyColumns().stream()).toList())
+        .map(halt -> Failure.classifyFailure("check the upsert keys", halt));
   }
 
   Optional<String> findHaltMessage() {
