@@ -39,6 +39,9 @@ public final class TieredStateBackend implements StateBackend {
   /** With the threads that wait for them, reads of clients take at most 48 connections. */
   private static final int MAX_RUNNING_VIEW_LOOKUPS = 32;
 
+  /** For all stores together. More would only wait for a connection to S3. */
+  static final int MAX_RUNNING_READ_AHEADS = 256;
+
   /** With less, the indexes of one lookup evict each other, and each lookup reads them again. */
   private static final int MIN_TABLE_CACHE_BYTES = 32 << 10;
 
@@ -72,7 +75,7 @@ public final class TieredStateBackend implements StateBackend {
             tableSizes,
             new RootCache(),
             new SuspectObjects(),
-            restoreExecutor,
+            new BackgroundQueue(restoreExecutor, MAX_RUNNING_READ_AHEADS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_LOOKUPS)::submitJob,
             new BackgroundQueue(blockingExecutor, MAX_RUNNING_COMPACTIONS),
             new DownloadQueue(blockingExecutor, clock),

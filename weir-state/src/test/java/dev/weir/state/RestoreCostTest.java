@@ -81,6 +81,20 @@ class RestoreCostTest {
     }
   }
 
+  /** No background job runs, as if the snapshot store were slow. Each needs a thread. */
+  @Test
+  void limitsTheReadsThatAllRestoresStartAhead() throws IOException {
+    try (TestStores stores = createStores()) {
+      writeCheckpoints(stores);
+      for (int restore = 0; restore < 300; restore++) {
+        stores.backend.deleteLocalFiles("job");
+        stores.restoreTask();
+      }
+      assertThat(stores.getBackgroundJobCount())
+          .isBetween(100, TieredStateBackend.MAX_RUNNING_READ_AHEADS + 10);
+    }
+  }
+
   @Test
   void refillsEmptyDiskInProportionToCheckpoints() throws IOException {
     try (TestStores stores = createStores()) {

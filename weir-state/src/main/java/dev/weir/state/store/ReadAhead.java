@@ -2,6 +2,7 @@ package dev.weir.state.store;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -62,9 +63,19 @@ public final class ReadAhead<T> {
       SizedRead<T> read = reads.get(consumedCount + window.size());
       if (!window.isEmpty() && windowBytes + read.byteCount() > limitBytes) return;
       FutureTask<T> task = new FutureTask<>(read.read()::readValue);
-      if (!window.isEmpty() && read.byteCount() > 0) executor.execute(task);
+      if (!window.isEmpty() && read.byteCount() > 0) submitTask(task);
       window.add(task);
       windowBytes += read.byteCount();
     }
+  }
+
+  /** A queue of the executor must not retain a result that the consumer has read itself. */
+  private void submitTask(FutureTask<T> task) {
+    WeakReference<FutureTask<T>> reference = new WeakReference<>(task);
+    executor.execute(
+        () -> {
+          FutureTask<T> unconsumed = reference.get();
+          if (unconsumed != null) unconsumed.run();
+        });
   }
 }
