@@ -13,3 +13,14 @@
 - Neither exemption affects a check of rows.
 
 The exemptions stay. They are looser than the original checks, whose expectation was wrong.
+
+## Measured again
+
+After the fixes for [backlogs](bug-backlog-read-in-sequence.md) and due timers, both exemptions were removed in a copy.
+
+| Seeds | Failures |
+| --- | --- |
+| 800 without faults, 30% of them heavy and 60% with a small budget | 21 lag checks, all heavy. Nine had a large budget and at most 45 KB for staged output, which no exemption covers |
+| 400 with faults, all heavy with a small budget | 2 deadlines. Both jobs were still catching up |
+
+So the exemptions stay, and so does the failure of about one seed in 1,000 with little room for staged output. A floor for the size of a spilled block might end that, but the seeds would then no longer test spills.

@@ -12,6 +12,8 @@ The consumer waits through `Scheduler.awaitCompletion`, so the simulator now run
 
 **Result.** The first case's backlog of 63 checkpoints ended 2.3 s after the sink returned, and the second's lag stayed at one commit interval plus 3 s. One run each.
 
+At ten times the backlog, 1,486 checkpoints instead of 150 with distinct upsert keys, PostgreSQL caught up in 7.0 s instead of 1.2 s. The live heap of the leader was 19 MiB instead of 18, and that of a worker, whose copies fill their limit, 64 instead of 44. One run each, with a store in memory.
+
 **Cost.** Up to 128 threads for each write that reads the store, and gaps of up to 32 KiB are transferred.
 
 **Limit.** A writer reads at most 8 MiB, and at most 128 objects, in each latency of the store.

@@ -42,3 +42,15 @@ The three days have the same position in the cycle of faults. Checkpoint time fe
 
 The run ended at day 100 with 112,949 commit records, which `weir verify` accepted. [Performance](../docs/performance.md#soak) has the quarters after day 35.
 The cycle of the state's size is not the 35 days that the first 76 days suggested: the medians of the quarters were 38, 52, 37 and 38 MB.
+
+## The counts of objects and files have no trend
+
+That run had two retention periods, too few to tell a cycle from growth. A later one had fifteen: `bin/benchmark soak --days 112 --retention-days 7 --meters 200 --rate 2400 --operation-days 4 --steady-days 28 --cores 2`, with 26,052 checkpoints, 20 faults and changes, and exact output.
+
+| Median of the period | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Stored objects | 21 | 28 | 29 | 25 | 22 | 26 | 29 | 41 | 41 | 31 | 27 | 26 | 30 | 31 | 28 |
+| Cache files | 36 | 37 | 45 | 48 | 29 | 38 | 44 | 45 | 64 | 46 | 46 | 35 | 39 | 44 | 40 |
+
+Both vary by a factor of two and return, while the benchmark allows 10% between two quarters. Single days had 11 to 55 objects. The likely cause is the number of runs that wait for a merge, which was not measured.
+This run met that limit for both counts, and missed it for three other figures: the store's bytes (2.5, 4.2, 4.2 and 3.3 MB), the time to publish (31, 17, 22 and 39 ms, on a loaded machine) and ZooKeeper's resident memory (115, 121, 127 and 127 MB).

@@ -42,7 +42,7 @@ The checker's first version failed one run: an erasure also deletes bills that n
 - `IncrementalVerificationTest` has another workload, and still fails if `VerificationMark` ignores its exclusions.
 - `PublicationRequestTest` lost only the checks of the removed opening batch and of `getSharedHandle`, and pins the acknowledgements exactly. It now allows one metadata request, without topics.
 - `FetchScheduleTest` keeps its limits, for the worse of two readers. `WindowUpgradeTest` compares all states instead of one.
-- `SinksChecker.checkSave` is narrower, as the manual now says: each planned change may exceed a full backlog by its checkpoint. It trusts the engine's `isLast`.
+- `SinksChecker.checkSave` is narrower, as the manual now says: each planned change may exceed a full backlog by its checkpoint. `ProtocolChecker` verifies the engine's `isLast`: no checkpoint of that attempt is saved later. A leader that hands over may still trigger one.
 
 Not tested: a real Schema Registry (the mock accepts every schema), power loss, a ZooKeeper ensemble, and the brief's scale.
 
