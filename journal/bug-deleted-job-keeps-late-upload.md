@@ -8,8 +8,10 @@
 
 **Fix.** From then on, each write that ends deletes its own objects (`ObjectTracker`). That also frees them at once after any recovery.
 
+That did not pass the case, whose slow upload had lost to its hedge, so that no write was waiting for it. The worker therefore also deletes its unconfirmed tries by name, 10 s, 40 s and 3 minutes after the attempt.
+
 **Rejected.** Further passes of the leader over the old id: they would delete objects that an operator restores from a versioned bucket after a deletion by mistake.
 
-**Limit.** An object stays if its worker ends, or gives up its request, before the store completes it after the deletion.
+**Limit.** An object stays if the store completes it after the deletion, and after the end of its worker or those 3 minutes.
 
-**Test.** `ObjectTrackerTest.deletesObjectWhoseUploadEndsAfterItsAttempt`.
+**Tests.** `ObjectTrackerTest`, for both kinds of upload.

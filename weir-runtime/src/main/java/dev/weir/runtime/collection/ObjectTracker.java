@@ -1,13 +1,17 @@
 package dev.weir.runtime.collection;
 
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.state.storage.ObjectCopy;
 import dev.weir.state.storage.ObjectInfo;
 import dev.weir.state.storage.ObjectNames;
 import dev.weir.state.storage.ObjectStore;
 import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +28,17 @@ public final class ObjectTracker implements ObjectStore {
   /** An outage fails tries without end. The leader's next listing finds what further ones left. */
   static final int MAX_FAILED_NAME_COUNT = 10_000;
 
+  private static final int MAX_UNCONFIRMED_NAME_COUNT = 1000;
+
+  /** From the end of the attempt. No server completes a request much later than its timeout. */
+  private static final List<Duration> TRY_DELETION_DELAYS =
+      List.of(Duration.ofSeconds(10), Duration.ofSeconds(40), Duration.ofMinutes(3));
+
   private final ObjectStore store;
+
+  /** The latest tries that failed or lost to a hedge. No checkpoint references them. */
+  private final Deque<String> unconfirmedNames = new ArrayDeque<>();
+
   private final List<String> writtenNames = new ArrayList<>();
   private final Map<String, Long> requestCounts = new TreeMap<>();
   private final AtomicLong storedObjectCount = new AtomicLong();
@@ -177,6 +191,25 @@ public final class ObjectTracker implements ObjectStore {
     store.deleteObjects(names);
   }
 
+  /** The store may complete a try after its deletion, and after that of the job. */
+  public void scheduleTryDeletions(Scheduler scheduler) {
+    for (Duration delay : TRY_DELETION_DELAYS)
+      scheduler.scheduleAction(
+          delay, () -> scheduler.getBlockingExecutor().execute(this::deleteUnconfirmedTries));
+  }
+
+  void deleteUnconfirmedTries() {
+    List<String> names;
+    synchronized (this) {
+      names = List.copyOf(unconfirmedNames);
+    }
+    try {
+      if (!names.isEmpty()) store.deleteObjects(names);
+    } catch (IOException | RuntimeException _) {
+      // A sweep finds them, unless the job is deleted.
+    }
+  }
+
   private void deleteLateObjects() {
     try {
       if (hasEnded) deleteUnreportedObjects();
@@ -195,7 +228,10 @@ public final class ObjectTracker implements ObjectStore {
       boolean isStored = name.equals(storedName);
       if (isStored || failedNameCount < MAX_FAILED_NAME_COUNT) recordWrites(List.of(name));
       else countRequests("put", 1);
-      if (!isStored) failedNameCount = Math.min(failedNameCount + 1, MAX_FAILED_NAME_COUNT);
+      if (isStored) continue;
+      failedNameCount = Math.min(failedNameCount + 1, MAX_FAILED_NAME_COUNT);
+      if (name.startsWith(ObjectNames.DATA_PREFIX)) unconfirmedNames.addLast(name);
+      if (unconfirmedNames.size() > MAX_UNCONFIRMED_NAME_COUNT) unconfirmedNames.removeFirst();
     }
   }
 

@@ -539,6 +539,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
     if (current == null) return;
     current.publisher().close();
     context.platform().scheduler().getBlockingExecutor().execute(this::deleteUnacknowledgedObjects);
+    objects.scheduleTryDeletions(context.platform().scheduler());
   }
 
   /** The leader collects these only after a later publication, which a halted job never makes. */

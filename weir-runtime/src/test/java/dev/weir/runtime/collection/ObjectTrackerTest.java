@@ -11,6 +11,8 @@ import dev.weir.state.storage.UploadNames;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,30 @@ final class ObjectTrackerTest {
           .extracting(ObjectInfo::name)
           .containsExactly(reportedName);
     }
+  }
+
+  @Test
+  void deletesTryThatTheStoreCompletesAfterItsHedge() throws IOException {
+    List<Object> deletions = new ArrayList<>();
+    ObjectTracker tracker =
+        new ObjectTracker(
+            (ObjectStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ObjectStore.class},
+                    (_, _, arguments) -> {
+                      if (arguments[0] instanceof Supplier<?> names)
+                        return List.of(names.get(), names.get()).getLast();
+                      return deletions.add(arguments[0]);
+                    }));
+    String firstName = ObjectNames.createName(1, 1, "table");
+    var _ =
+        tracker.takeChanges(
+            Set.of(tracker.uploadObject(new UploadNames(firstName), new byte[1], 1)));
+
+    tracker.deleteUnconfirmedTries();
+
+    assertThat(deletions).containsExactly(List.of(firstName));
   }
 
   /** The store serves only {@code uploadObject}, with one try for each call. */
