@@ -15,7 +15,7 @@ A fault before that write loses the checkpoint with the erasure, and the next at
 | A command topic | Needs a second source in each job |
 
 **History.** A time map is ordered by time, so a key's entries are in every run. Reading a meter's windows is 3,360 remote reads. Dense runs list their times, so the task writes
-a tombstone for each listed time without a read. Only sparse runs are scanned. That scan blocks the barrier, and was not measured at production size.
+a tombstone for each listed time without a read. Only sparse runs are scanned. That scan now runs [in the background](bug-erasure-scan-blocks-barrier.md).
 
 **Bills.** The state forgets a period after the retention, but the sink keeps its row. The meter job therefore deletes every period from 1999-12 to the meter's latest, about 330 rows.
 

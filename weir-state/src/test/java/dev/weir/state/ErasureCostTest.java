@@ -12,6 +12,46 @@ final class ErasureCostTest {
   private static final int KEY_COUNT = 20_000;
   private static final long ERASED_KEY = 7;
 
+  /** Each key has a time of its own, so no run lists its times. */
+  @Test
+  void searchesTimersAndHistoryBeforeTheErasuresBarrier() throws IOException {
+    ByteArrayOutput key = new ByteArrayOutput(Long.BYTES);
+    Codecs.LONG.writeValue(ERASED_KEY, key);
+    int keyCount = 3 * KEY_COUNT;
+    try (TestStores stores = new TestStores(null, 2 << 20, 0)) {
+      TestTask task = stores.restoreTask();
+      for (long id = 0; id < keyCount; id++) {
+        task.selectKey(id);
+        task.history().putValue(id, createValue(id));
+        task.store().registerTimer(id);
+      }
+      stores.takeCheckpoint();
+      task = stores.restoreTask();
+      for (int count = 0; !task.store().prepareErasure(key.toByteArray()); count++) {
+        assertThat(count).isLessThan(10);
+        stores.takeCheckpoint();
+      }
+      task.selectKey(ERASED_KEY);
+      task.history().putValue(keyCount, "later");
+      task.store().registerTimer(keyCount);
+      StateHandle handle = stores.takeCheckpoint();
+      stores.objects.readBytes.set(0);
+
+      task.store().eraseKey(key.toByteArray(), (_, _) -> false);
+
+      assertThat(stores.objects.readBytes.get()).isLessThan(handle.stateByteCount() / 20);
+      stores.takeCheckpoint();
+      task = stores.restoreTask();
+      task.selectKey(ERASED_KEY);
+      assertThat(task.history().getValue(ERASED_KEY)).isNull();
+      assertThat(task.history().getValue(keyCount)).isNull();
+      int timerCount = 0;
+      for (; task.store().selectDueTimer(Long.MAX_VALUE); timerCount++)
+        assertThat(task.store().decodeSelectedKey(Codecs.LONG)).isNotEqualTo(ERASED_KEY);
+      assertThat(timerCount).isEqualTo(keyCount - 1);
+    }
+  }
+
   @Test
   void rewritesTablesBeforeTheErasuresSnapshot() throws IOException {
     ByteArrayOutput key = new ByteArrayOutput(Long.BYTES);

@@ -14,6 +14,7 @@ import dev.weir.state.snapshot.RunSet;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.RunLookup;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,13 +102,12 @@ final class StoredTimeMapState<V> implements TimeMapState<V> {
   }
 
   /** Removes all entries of the selected key. The previous snapshot must be uploaded. */
-  void removeAllValues() {
+  void removeAllValues(ErasureSearch runSearch) {
     writes.applyWrites(activeTable);
-    new TimeSearch(selection.getKey())
-        .searchRows(activeTable)
-        .searchRuns(coldReader, treeId)
-        .getTimes()
-        .forEach(this::removeValue);
+    NavigableSet<Long> times =
+        new TimeSearch(selection.getKey()).searchRows(activeTable).getTimes();
+    times.addAll(runSearch.findTimes(selection.getKey(), treeId));
+    times.forEach(this::removeValue);
   }
 
   /** Avoids the growth of the index, up to a size that is a small part of the memory budget. */

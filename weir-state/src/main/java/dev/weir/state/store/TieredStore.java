@@ -26,6 +26,7 @@ import dev.weir.state.snapshot.SnapshotWriter;
 import dev.weir.state.snapshot.StateDescriptor;
 import dev.weir.state.snapshot.StateDescriptor.Kind;
 import dev.weir.state.table.DiskCache;
+import dev.weir.state.table.EntryKey;
 import dev.weir.state.table.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,6 +70,7 @@ public final class TieredStore implements KeyedStore {
   private final TimerTree timerSet;
   private final Timers timers;
   private final TimerPrefetcher timerPrefetcher;
+  private final ErasureSearch erasureSearch;
   private final List<StoredTimeMapState<?>> timeMaps = new ArrayList<>();
 
   /** The snapshot that is being copied, still without the key tree and the timers. */
@@ -122,6 +124,7 @@ public final class TieredStore implements KeyedStore {
     timerSet = new TimerTree(timerTree, account, coldReader);
     timers = new Timers(timerTree, timerSet, rows.bulkTimers(), keyTable, account);
     timerPrefetcher = new TimerPrefetcher(timers, timerSet, keyTree, coldReader);
+    erasureSearch = new ErasureSearch(coldReader);
     sequence = coldReader.getDurableSequence();
   }
 
@@ -335,14 +338,26 @@ public final class TieredStore implements KeyedStore {
   @Override
   public boolean prepareErasure(byte[] key) {
     erasedKey = ErasedKey.fromBytes(key, ErasedKey.PLANNED);
-    return writer.isPreparedFor(erasedKey);
+    if (!writer.isPreparedFor(erasedKey)) return false;
+    if (!ownsKey(key)) return true;
+    EntryKey recordKey = new EntryKey();
+    recordKey.setRecordKey(key, 0, key.length);
+    List<Integer> treeIds = new ArrayList<>();
+    if (!timerSet.hasAllTimers()) treeIds.add(Run.TIMER_TREE);
+    timeMaps.forEach(timeMap -> treeIds.add(timeMap.getTreeId()));
+    return erasureSearch.prepareSearch(recordKey, treeIds);
+  }
+
+  private boolean ownsKey(byte[] key) {
+    return keyGroups.containsGroup(KeyGroups.getKeyGroup(KeyGroups.hashKey(key, 0, key.length)));
   }
 
   @Override
   public void eraseKey(byte[] key, BiPredicate<String, String> isKept) {
-    if (keyGroups.containsGroup(KeyGroups.getKeyGroup(KeyGroups.hashKey(key, 0, key.length)))) {
+    if (ownsKey(key)) {
       selectKey(key, 0, key.length);
       removeSelectedState(isKept);
+      erasureSearch.clearSearch();
     }
     erasedKey = ErasedKey.fromBytes(key, sequence);
   }
@@ -356,8 +371,8 @@ public final class TieredStore implements KeyedStore {
         new StoredMapState<>(scanContext, files, state.getId(), Codecs.LONG, Codecs.LONG)
             .clearEntries();
     }
-    timeMaps.forEach(StoredTimeMapState::removeAllValues);
-    timers.deleteAllTimers(selection.getKey(), coldReader);
+    timeMaps.forEach(timeMap -> timeMap.removeAllValues(erasureSearch));
+    timers.deleteAllTimers(selection.getKey(), erasureSearch);
     selection.markRowChanged(); // The kept values leave the runs too.
   }
 

@@ -32,11 +32,15 @@ final class TimeSearch {
     return this;
   }
 
-  /** A dense run lists its times, so it is not read. The others are scanned, which blocks. */
-  TimeSearch searchRuns(ColdReader coldReader, int treeId) {
+  /**
+   * Searches the runs with a snapshot from {@code minSequence} on. A dense run lists its times, so
+   * it is not read. The others are scanned, which blocks.
+   */
+  TimeSearch searchRuns(ColdReader coldReader, int treeId, int minSequence) {
     return coldReader.readWithRetry(
         () -> {
           for (Run run : coldReader.getRuns(treeId)) {
+            if (run.getMaxSequence() < minSequence) continue;
             if (run.isDense()) {
               run.streamDenseTimes().forEach(times::add);
               continue;

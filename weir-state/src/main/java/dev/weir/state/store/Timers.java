@@ -84,11 +84,10 @@ final class Timers {
   }
 
   /** Deletes all timers of {@code key}. It scans those that are not in a bulk timer. */
-  void deleteAllTimers(EntryKey key, ColdReader coldReader) {
+  void deleteAllTimers(EntryKey key, ErasureSearch runSearch) {
     queue.applyRegistrations();
-    TimeSearch search = new TimeSearch(key).searchRows(tree.getTable());
-    if (!tree.hasAllTimers()) search.searchRuns(coldReader, Run.TIMER_TREE);
-    NavigableSet<Long> timestamps = search.getTimes();
+    NavigableSet<Long> timestamps = new TimeSearch(key).searchRows(tree.getTable()).getTimes();
+    if (!tree.hasAllTimers()) timestamps.addAll(runSearch.findTimes(key, Run.TIMER_TREE));
     bulkTimers.getDueTimers(Long.MAX_VALUE).forEach(timer -> timestamps.add(timer.getTimestamp()));
     timestamps.forEach(timestamp -> deleteTimer(timestamp, key));
   }
