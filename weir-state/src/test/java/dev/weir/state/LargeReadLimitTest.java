@@ -66,6 +66,15 @@ final class LargeReadLimitTest {
     }
   }
 
+  @Test
+  void limitsTheVerificationOfSuspectTables() throws Exception {
+    stores.restoreTask();
+    stores.backend.reportSuspectObjects(List.copyOf(stores.objects.objects.keySet()));
+    PendingSnapshot snapshot = stores.copySnapshot();
+
+    assertReadWaits(LargeValueLimit.DOWNLOADS, snapshot::uploadSnapshot);
+  }
+
   private void assertReadWaits(LargeValueLimit limit, Callable<?> read) throws Exception {
     FutureTask<?> result = new FutureTask<>(read);
     stores.objects.maxReadLength.set(0);

@@ -2,6 +2,7 @@ package dev.weir.state.snapshot;
 
 import dev.weir.state.storage.CorruptObjectException;
 import dev.weir.state.storage.ObjectNotFoundException;
+import dev.weir.state.table.LargeValueLimit;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
 import dev.weir.state.table.TableLocation;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,23 +49,12 @@ record TableRepair(
       for (Table table : run.getTables()) {
         tableIndex++;
         if (!suspects.needsVerification(jobId, table.getLocation())) continue;
-        long reportCount = suspects.getReportCount();
-        try {
-          reader.verifyRemoteTable(table);
-          suspects.recordVerification(jobId, table.getLocation(), reportCount);
-        } catch (ObjectNotFoundException | CorruptObjectException loss) {
-          byte[] copy = reader.readLocalTable(table);
-          if (copy == null) {
-            if (savedRuns.contains(run)) throw loss;
-            // A CorruptObjectException as the cause would halt the job.
-            throw new IllegalStateException(
-                loss.getMessage() + ". The saved checkpoint does not need that object.");
-          }
-          LOG.warn("{}; uploading its local copy under a new name", loss.getMessage());
-          newLocations.put(
-              table.getLocation(),
-              objects.storeTable(namePrefix + tableIndex, copy, copy.length, false));
-        }
+        String newName = namePrefix + tableIndex;
+        LargeValueLimit.DOWNLOADS.runAction(
+            table.getByteCount(),
+            () ->
+                repairTable(run, table, newName)
+                    .ifPresent(copy -> newLocations.put(table.getLocation(), copy)));
       }
       if (!newLocations.isEmpty()) {
         replacements.put(
@@ -71,5 +62,26 @@ record TableRepair(
       }
     }
     return replacements;
+  }
+
+  /** Returns the location of the uploaded copy, or empty if the table is intact. */
+  private Optional<TableLocation> repairTable(Run run, Table table, String newName)
+      throws IOException {
+    long reportCount = suspects.getReportCount();
+    try {
+      reader.verifyRemoteTable(table);
+      suspects.recordVerification(jobId, table.getLocation(), reportCount);
+      return Optional.empty();
+    } catch (ObjectNotFoundException | CorruptObjectException loss) {
+      byte[] copy = reader.readLocalTable(table);
+      if (copy == null) {
+        if (savedRuns.contains(run)) throw loss;
+        // A CorruptObjectException as the cause would halt the job.
+        throw new IllegalStateException(
+            loss.getMessage() + ". The saved checkpoint does not need that object.");
+      }
+      LOG.warn("{}; uploading its local copy under a new name", loss.getMessage());
+      return Optional.of(objects.storeTable(newName, copy, copy.length, false));
+    }
   }
 }

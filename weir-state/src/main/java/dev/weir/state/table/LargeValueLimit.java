@@ -20,7 +20,7 @@ public final class LargeValueLimit {
   public static final LargeValueLimit PREFETCHES = new LargeValueLimit();
   public static final LargeValueLimit UPLOADS = new LargeValueLimit();
 
-  /** For the whole tables that a planned switch downloads. */
+  /** For the whole tables that a planned switch downloads, or that a snapshot repairs. */
   public static final LargeValueLimit DOWNLOADS = new LargeValueLimit(1);
 
   private static final int MAX_UNLIMITED_BYTES = 64 << 10;
