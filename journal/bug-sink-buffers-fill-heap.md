@@ -12,7 +12,8 @@
 | `iceberg-files-fill-heap` | Four threads, each with up to four row groups and 16 MiB of waiting rows |
 
 **Fix.** Encoders count as staged output, so they spill. A sink gets one thread for each 32 MiB of heap, and its threads decode chunks within `DecodingLimit`.
-Row groups and waiting rows have a `BufferReservation`, and are flushed without one. A Kafka request pipeline encodes further partitions only while it holds few bytes.
+Row groups and waiting rows have a `BufferReservation`, and are flushed without one. Rows so wide that the smallest row group exceeds the limit get no dictionaries, and one open Iceberg partition; 1,000 columns had still filled 128 MiB.
+A Kafka request pipeline encodes further partitions only while it holds few bytes.
 
 | Option | Why not |
 | --- | --- |
@@ -29,4 +30,4 @@ Tasks that write to many shards spill sooner. Speed was not measured.
 Those copies are made inside calls of user code, and a limit on their size would halt jobs that run on fewer cores. Rows of 900 KB pass with every sink.
 A commit to tens of thousands of Iceberg partitions keeps a description of each file; that was not tried.
 
-**Test.** `limits/outputs-fit-smallest-heap`, at 128 MiB. Its other four cases failed before the fix.
+**Test.** `limits/outputs-fit-smallest-heap`, at 128 MiB. Its other five cases failed before the fix.

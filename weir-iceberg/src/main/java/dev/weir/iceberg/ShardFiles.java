@@ -11,6 +11,7 @@ import dev.weir.connectors.chunk.TypedRowReader;
 import dev.weir.connectors.chunk.TypedRowWriter;
 import dev.weir.connectors.parquet.BufferReservation;
 import dev.weir.connectors.parquet.ParquetColumn;
+import dev.weir.connectors.parquet.ParquetRowWriter;
 import dev.weir.connectors.parquet.ParquetValues;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,7 +47,9 @@ final class ShardFiles implements Closeable {
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** The heap that a partition's encoder needs besides its rows. */
-  private static final int ENCODER_BYTES = 4 << 10;
+  private static final int ENCODER_BYTES = 3 << 10;
+
+  private static final int ENCODER_BYTES_PER_COLUMN = 96;
 
   private final TransactionFiles directory;
   private final Shard shard;
@@ -145,7 +148,9 @@ final class ShardFiles implements Closeable {
   @SuppressWarnings("ReferenceEquality") // The partitioner repeats its list.
   private Partition getPartition(List<@Nullable Object> values) {
     if (lastPartition == null || lastPartition.values != values) {
-      boolean isBuffered = partitions.size() >= MAX_OPEN_PARTITION_COUNT;
+      boolean isBuffered =
+          partitions.size()
+              >= (ParquetRowWriter.isWide(columns.size()) ? 1 : MAX_OPEN_PARTITION_COUNT);
       lastPartition = partitions.computeIfAbsent(values, _ -> new Partition(isBuffered));
       lastPartition.values = values;
     }
@@ -204,7 +209,7 @@ final class ShardFiles implements Closeable {
     void bufferRow(ColumnValues row) {
       if (encoder == null) {
         encoder = TypedRowWriter.createEncoder(schema.getStream(), 0);
-        addBytes(ENCODER_BYTES);
+        addBytes(countEncoderBytes());
       }
       int previousBytes = encoder.getBufferedByteCount();
       encoder.appendRow(row);
@@ -213,7 +218,11 @@ final class ShardFiles implements Closeable {
       if (rowBytes < CHUNK_BYTES) return;
       chunks.add(encoder.finishChunk());
       encoder = null;
-      addBytes(chunks.getLast().length - rowBytes - ENCODER_BYTES);
+      addBytes(chunks.getLast().length - rowBytes - countEncoderBytes());
+    }
+
+    private long countEncoderBytes() {
+      return ENCODER_BYTES + (long) ENCODER_BYTES_PER_COLUMN * columns.size();
     }
 
     private void addBytes(long count) {

@@ -82,10 +82,17 @@ public final class ParquetRowWriter implements AutoCloseable {
     file.start();
   }
 
+  /** Returns whether one row group of the minimum size takes over half of the heap's limit. */
+  public static boolean isWide(int columnCount) {
+    return (long) MIN_GROUP_BYTES_PER_COLUMN * columnCount
+        > HeapBudget.FILE_BUFFERS.getLimitBytes() / 2;
+  }
+
   private static ParquetProperties createProperties(int columnCount) {
     long dictionaryBytes =
         HeapBudget.FILE_BUFFERS.getLimitBytes() / DICTIONARIES_PER_LIMIT / Math.max(1, columnCount);
     return ParquetProperties.builder()
+        .withDictionaryEncoding(!isWide(columnCount))
         .withDictionaryPageSize(
             Math.clamp(dictionaryBytes, MIN_DICTIONARY_BYTES, MAX_DICTIONARY_BYTES))
         // The default factory is one for the process, and uses the properties that were built last.
