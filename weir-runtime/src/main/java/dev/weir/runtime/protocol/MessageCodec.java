@@ -37,7 +37,7 @@ public final class MessageCodec<T> {
   static final int MAX_MESSAGE_BYTES = 2 * Transport.MAX_FRAME_BYTES;
 
   /** The version of the binary frames between workers, whose layout no record type describes. */
-  private static final int EXCHANGE_FRAME_VERSION = 3;
+  private static final int EXCHANGE_FRAME_VERSION = 4;
 
   private static final String COMPRESSED_HEADER = VERSION_PREFIX + "deflate";
 
