@@ -13,7 +13,8 @@
 - Several smaller tables still ended the process.
 
 **Fix.** A replica holds each row encoded, and its decoded form through a soft reference from the first look-up on. The garbage collector thus decides when the heap is short, and a table that fits stays decoded.
-What cannot be freed is counted exactly, for all tables of the job. Above half of the heap, which is more than a job may declare, the job halts with that limit.
+What cannot be freed is counted exactly, for all tables of the job, and the job halts if that leaves under 48 MiB.
+A first limit of half of the heap halted a job that ran, with 530,000 rows in 256 MiB; an independent test of the fix found that.
 
 **Cost.** Each row's encoding, and one more decoding. A table that does not fit decoded causes frequent full collections.
 Keeping the decoded rows during the load was tried first: the original case then took 42 s on a loaded machine.

@@ -45,10 +45,10 @@ class BroadcastHeapTest extends ProcessTest {
   }
 
   @Test
-  void haltsIfEncodedRowsExceedHalfOfHeap() throws Exception {
+  void haltsIfEncodedRowsExceedHeap() throws Exception {
     writeInput(500_000, 1);
 
-    weir.tryCommand(COMMAND).assertFailure(6, "exceeds its limit of half of a worker's heap");
+    weir.tryCommand(COMMAND).assertFailure(6, "exceeds its limit of heap, which is 74 MiB");
   }
 
   private void writeInput(int rowCount, int priceCount) throws IOException {

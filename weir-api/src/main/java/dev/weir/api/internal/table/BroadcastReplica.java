@@ -23,6 +23,9 @@ public final class BroadcastReplica<K, V> {
   /** Readers are in the writer's checkpoint or the previous one, and need the version before. */
   private static final int MAX_VERSION_COUNT = 3;
 
+  /** A node of a hash map, and its part of the table. */
+  private static final int MAP_ENTRY_BYTES = 80;
+
   private record UnknownRow<K>(K key, UnknownCause cause) {}
 
   private record Version<K, V>(
@@ -33,6 +36,7 @@ public final class BroadcastReplica<K, V> {
   private final TableSchema<K, V> schema;
   private final AtomicLong retainedBytes;
   private final long maxRetainedBytes;
+  private long mapBytes;
 
   /** The newest is first. */
   private volatile List<Version<K, V>> versions = List.of(new Version<>(-1, Map.of(), Map.of()));
@@ -68,9 +72,13 @@ public final class BroadcastReplica<K, V> {
       retainedBytes.addAndGet(entry.countRetainedBytes());
     }
     if (previous != null) retainedBytes.addAndGet(-previous.countRetainedBytes());
-    if (retainedBytes.get() > maxRetainedBytes) {
+    long previousMapBytes = mapBytes;
+    mapBytes = 0;
+    for (Version<K, V> kept : versions)
+      mapBytes += (long) MAP_ENTRY_BYTES * kept.entriesByKey().size();
+    if (retainedBytes.addAndGet(mapBytes - previousMapBytes) > maxRetainedBytes) {
       throw new JobHaltedException(
-          "The broadcast table %s exceeds its limit of half of a worker's heap, %d MiB for all of the job's tables. Raise -Xmx in the workers' WEIR_JAVA_OPTIONS, or resume with a job that reads a keyed table with a new name."
+          "The broadcast table %s exceeds its limit of heap, which is %d MiB on this worker for all of the job's tables. Raise -Xmx in the workers' WEIR_JAVA_OPTIONS, or resume with a job that reads a keyed table with a new name."
               .formatted(schema.name(), maxRetainedBytes >> 20));
     }
     version

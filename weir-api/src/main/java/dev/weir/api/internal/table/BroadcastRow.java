@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * short.
  */
 final class BroadcastRow<K, V> extends SoftReference<V> {
-  /** This object, its key, its array and a map's entry, at an object alignment of 64 bytes. */
-  private static final int OVERHEAD_BYTES = 256;
+  /** This object, its key and its array's header, at an object alignment of 64 bytes. */
+  private static final int OVERHEAD_BYTES = 176;
 
   private final K key;
   private final byte[] encodedRow;

@@ -17,6 +17,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * learn the last of those before its trigger, so all streams start at the same barrier.
  */
 public final class WorkerTables {
+  /** With more, the engine has too little heap for even one job without load. */
+  private static final long MAX_BROADCAST_BYTES =
+      Math.max(Runtime.getRuntime().maxMemory() - (48 << 20), Runtime.getRuntime().maxMemory() / 2);
+
   private final Map<String, BroadcastReplica<?, ?>> replicasByName = new ConcurrentHashMap<>();
   private final Map<String, RereadHistory> generationsByPartitionName = new ConcurrentHashMap<>();
   private final AtomicLong retainedBytes = new AtomicLong();
@@ -67,9 +71,6 @@ public final class WorkerTables {
   <K, V> BroadcastReplica<K, V> getReplica(TableSchema<K, V> schema) {
     return (BroadcastReplica<K, V>)
         replicasByName.computeIfAbsent(
-            schema.name(),
-            _ ->
-                new BroadcastReplica<>(
-                    schema, retainedBytes, Runtime.getRuntime().maxMemory() / 2));
+            schema.name(), _ -> new BroadcastReplica<>(schema, retainedBytes, MAX_BROADCAST_BYTES));
   }
 }
