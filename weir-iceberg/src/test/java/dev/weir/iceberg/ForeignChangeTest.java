@@ -12,11 +12,16 @@ import dev.weir.api.sink.Shard;
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
 import dev.weir.iceberg.TestOutput.Row;
+import dev.weir.servers.PostgresServer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,6 +246,26 @@ class ForeignChangeTest {
       assertThatThrownBy(() -> output.openSession(1)).hasMessageContaining("unknown outcome");
     } finally {
       database.executeStatement("DROP FUNCTION fail_once CASCADE");
+    }
+  }
+
+  @Test
+  void leavesNoBackendWaitingForLockedCatalog() throws Exception {
+    PostgresServer postgres = database.postgres;
+    try (TestOutput output = database.createOutput("");
+        Connection locker =
+            DriverManager.getConnection(
+                postgres.getJdbcUrl(), postgres.getUser(), postgres.getPassword());
+        Statement statement = locker.createStatement()) {
+      output.prepareStreams(STREAMS);
+      statement.execute("BEGIN; LOCK TABLE iceberg_tables");
+
+      assertThatThrownBy(output.sink::readLastCommit).isInstanceOf(IOException.class);
+
+      try (ResultSet waitingLocks =
+          statement.executeQuery("SELECT FROM pg_locks WHERE NOT granted")) {
+        assertThat(waitingLocks.next()).isFalse();
+      }
     }
   }
 

@@ -6,11 +6,15 @@ import java.sql.Statement;
 
 /** Gives SQL that a library writes the durability that {@link Database} gives the sink's. */
 public final class DurableTransaction {
-  /** The timeout frees the locks of a client that pauses before its commit. */
+  /**
+   * The first timeout frees the locks of a client that pauses before its commit. The second ends a
+   * wait that would outlast the client's socket.
+   */
   private static final String BEGIN_STATEMENTS =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT set_config('idle_in_transaction_session_timeout', '5s', true),
+        set_config('lock_timeout', '10s', true),
         set_config('client_min_messages', 'warning', true),
         set_config('synchronous_commit',
           CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true)
