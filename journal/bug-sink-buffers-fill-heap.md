@@ -28,6 +28,5 @@ Tasks that write to many shards spill sooner. Speed was not measured.
 
 **Open.** Each task thread holds several copies of its current record, so rows of 4 MB to Kafka or Iceberg, and of 8 MB to any sink, still end a worker with 128 MiB and four cores (`limits/large-records-fill-heap`).
 Those copies are made inside calls of user code, and a limit on their size would halt jobs that run on fewer cores. Rows of 900 KB pass with every sink.
-A commit to tens of thousands of Iceberg partitions keeps a description of each file; that was not tried.
 
 **Test.** `limits/outputs-fit-smallest-heap`, at 128 MiB. Its other five cases failed before the fix.

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Table;
 
 /** Writes shards as files that no table refers to yet. It therefore needs no fence. */
@@ -50,7 +49,7 @@ final class IcebergWriter implements ShardWriter {
     TransactionFiles directory =
         new TransactionFiles(
             tables.computeIfAbsent(shard.stream(), catalog::loadTable), handle.directory());
-    List<ContentFile<?>> finishedFiles = new ArrayList<>();
+    List<String> finishedFiles = new ArrayList<>();
     ShardFiles files = null;
     try {
       for (byte[] chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {

@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.CloseableGroup;
@@ -53,7 +52,7 @@ final class ShardFiles implements Closeable {
 
   private final TransactionFiles directory;
   private final Shard shard;
-  private final List<ContentFile<?>> finishedFiles;
+  private final List<String> finishedFiles;
   private final TypedRowReader.Schema schema;
   private final RowFormat<ColumnValues> format;
   private final List<ParquetColumn> columns = new ArrayList<>();
@@ -76,7 +75,7 @@ final class ShardFiles implements Closeable {
       TransactionHandle handle,
       Shard shard,
       TypedRowReader.Schema schema,
-      List<ContentFile<?>> finishedFiles) {
+      List<String> finishedFiles) {
     this.directory = directory;
     this.shard = shard;
     this.schema = schema;
@@ -282,12 +281,14 @@ final class ShardFiles implements Closeable {
       return new OpenFile(directory.table(), location, fileColumns, isDeleteFile);
     }
 
+    private void finishFile(OpenFile file) throws IOException {
+      finishedFiles.add(directory.encodeFile(file.finishFile(partitioner.createStruct(values))));
+    }
+
     private void finishOpenFiles() throws IOException {
-      if (dataFile != null)
-        finishedFiles.add(dataFile.finishFile(partitioner.createStruct(values)));
+      if (dataFile != null) finishFile(dataFile);
       dataFile = null;
-      if (deleteFile != null)
-        finishedFiles.add(deleteFile.finishFile(partitioner.createStruct(values)));
+      if (deleteFile != null) finishFile(deleteFile);
       deleteFile = null;
     }
 

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.apache.avro.Schema;
@@ -34,25 +33,29 @@ record TransactionFiles(Table table, String directory) {
             Locale.ROOT, "%04d-%04d%s.parquet", shard, fileIndex, isDeleteFile ? "-deletes" : "");
   }
 
-  void writeFileList(int shard, List<ContentFile<?>> files) throws IOException {
+  /** Returns an entry of a file list, which takes a tenth of the heap of {@code file}. */
+  String encodeFile(ContentFile<?> file) {
+    return ContentFileParser.toJson(file, table.specs().get(file.specId()));
+  }
+
+  void writeFileList(int shard, List<String> encodedFiles) throws IOException {
     try (OutputStream output =
             table.io().newOutputFile(formatListLocation(shard)).createOrOverwrite();
         DataFileWriter<String> list = new DataFileWriter<>(new GenericDatumWriter<String>())) {
       list.create(Schema.create(Schema.Type.STRING), output);
-      for (ContentFile<?> file : files)
-        list.append(ContentFileParser.toJson(file, table.specs().get(file.specId())));
+      for (String file : encodedFiles) list.append(file);
     }
   }
 
   List<ContentFile<?>> readFileLists(List<Integer> shards) throws IOException {
-    List<ContentFile<?>> files = new ArrayList<>();
+    FileDescriptions files = new FileDescriptions(table.specs());
     for (int shard : shards) {
       try (InputStream input = table.io().newInputFile(formatListLocation(shard)).newStream();
           DataFileStream<Object> list = new DataFileStream<>(input, new GenericDatumReader<>())) {
-        for (Object json : list) files.add(parseFile(json.toString()));
+        for (Object json : list) files.addFile(parseFile(json.toString()));
       }
     }
-    return files;
+    return files.getFiles();
   }
 
   /** The library writes a partition's NaN or infinity as text, which it cannot read. */
