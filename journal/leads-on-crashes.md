@@ -7,7 +7,7 @@ The independent tests suspected these. Each finding is from reading the code; no
 | `WriteShards` above 32 MiB | It is [compressed, and above 64 MiB halts only its job](bug-large-message-kills-coordinators.md). The checkpoint is saved by then, so a resume would have halted again. A writer now gets whole shards with at most 50,000 parts at a time (`ManyPartsTest`) |
 | Counters that overflow | A store's snapshot sequence and ZooKeeper's version are 32-bit, and end after 2^31 steps: 6.8 years at ten a second. The store then throws, and the key accepts no write. Not changed |
 | A thread for each tick on a hung mount | [At most 64 probes run at once](bug-leader-write-failure-no-takeover.md) |
-| 1,270 threads under slow S3 reads | A worker runs at most 192 lookups. A restore reads up to 32 objects ahead for each store, on a pool without a limit, so threads grow with the task count. Not changed |
+| 1,270 threads under slow S3 reads | A worker runs at most 192 lookups. A restore read up to 32 objects ahead for each store, on a pool without a limit. All stores now share 256 (`RestoreCostTest`) |
 | `RestoreRehearsal.loadSample` | It [ends at twice its intended size](bug-rescale-loads-large-key-into-memory.md) |
 | `/health` | It builds the whole status in the leader's event loop without credentials, and returns none of it. Not changed |
 | Copies of staged rows have no bound | They share the limit of staged output, but their indexes did not count, and exceed parts of a few rows. They count now (`StagedOutputTest`) |

@@ -285,10 +285,35 @@ done:
   }
 }
 
+inline deleteObjects() {
+  stateObjects = stateObjects & ~deletableState;
+  outputObjects = outputObjects & ~deletableOutput;
+  deletableState = 0; deletableOutput = 0;
+  checkRetainedObjects()
+}
+
 /* Decides from a record that may be arbitrarily old by the time it lists and deletes. */
 proctype Collector() {
   int deletableState, deletableOutput;
+  byte id;
   do
+#ifdef WITH_LEFTOVERS /* It also deletes what ended epochs have written after the saved checkpoint. */
+  :: d_step {
+       deletableState = UP_TO(MAX_NUMBER) & ~UP_TO(NUMBER(job.saved));
+#ifndef NO_ENDED_EPOCH
+       for (id : 1 .. ID_COUNT - 1) {
+         if
+         :: (id - 1) % MAX_EPOCH + 1 >= job.epoch ->
+            deletableState = deletableState & ~BIT(id)
+         :: else
+         fi
+       }
+       id = 0;
+#endif
+       deletableOutput = deletableState
+     }
+     d_step { deleteObjects() }
+#endif
   :: d_step {
        job.published != 0 ->
 #ifdef NO_COLLECTION_BOUND
@@ -302,12 +327,7 @@ proctype Collector() {
        deletableState = deletableOutput & ~stateReferences[job.published]
 #endif
      }
-     d_step {
-       stateObjects = stateObjects & ~deletableState;
-       outputObjects = outputObjects & ~deletableOutput;
-       deletableState = 0; deletableOutput = 0;
-       checkRetainedObjects()
-     }
+     d_step { deleteObjects() }
   od
 }
 

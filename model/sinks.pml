@@ -62,10 +62,10 @@ proctype Leader() {
 proctype Publisher(byte ownEpoch) {
   byte previous, last;
 idle:
-  atomic { /* Select a range, and extend it if no commit of it can have been tried. */
+  atomic { /* Select a range, and change it if no commit of it can have been tried. */
     epoch == ownEpoch && published < saved ->
     previous = published;
-    last = END;
+    last = (previous >= lastUncertain -> previous + 1 : END);
     do
     :: last < saved && previous >= lastUncertain -> last++
     :: break
