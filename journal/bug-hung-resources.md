@@ -30,6 +30,7 @@ A job prefers a worker that another job has excluded to one that it has excluded
 | Yielding on any report of the term | A short cut of an hour ago would change the leader in an outage of the store for all workers |
 
 **Wrong guess.** The check of a local failure first skipped the sinks with an outage. The bare mount point had just caused one.
+The first version also took a silent discovery of partitions for an unreachable source, which restarted a job whose discovery was only slow, and a failed early opening for the answer to the transaction behind it.
 
 **Cost.** A hung server holds up to 64 threads of a worker for each job. A sink that is down is probed every 4 s by up to four workers, now also in a job with several sinks. A halt for a file can come up to 16 s later while another server is silent.
 A commit of over 20 s that saturates its link, so that probes time out, can cost a recovery; the threshold then doubles.

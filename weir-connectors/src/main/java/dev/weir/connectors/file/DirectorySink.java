@@ -119,8 +119,8 @@ public final class DirectorySink implements Sink {
   private void checkMounted() throws IOException {
     if (Files.exists(output.getStagingRoot()) || output.readLastCommit().isPresent()) return;
     throw new JobHaltedException(
-        "The output %s is behind the state: it is absent or empty. Mount it on every worker, or restore it, and resume the job."
-            .formatted(output.path()),
+        "The output %s is behind the state: it is absent or empty. Mount it on every worker, restore it, or create %s if it has never had a checkpoint. Then resume the job."
+            .formatted(output.path(), output.getStagingRoot()),
         new NoSuchFileException(output.getStagingRoot().toString()));
   }
 

@@ -112,7 +112,9 @@ final class CallMonitor {
           endStep(Step.INPUT_CHECK, ServerId.ofSource(checked.sourceName()));
       case Report.EndsFetched ends ->
           endStep(Step.INPUT_CHECK, ServerId.ofSource(ends.sourceName()));
-      case Report.PublicationReport step -> endStep(Step.PUBLICATION, ServerId.ofSink(step.sink()));
+      // Try 0 is the early opening of the session, behind which a command may be queued.
+      case Report.PublicationReport step when step.tryNumber() > 0 ->
+          endStep(Step.PUBLICATION, ServerId.ofSink(step.sink()));
       default -> {}
     }
   }

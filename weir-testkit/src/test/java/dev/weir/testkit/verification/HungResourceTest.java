@@ -129,6 +129,63 @@ final class HungResourceTest {
         });
   }
 
+  /** The failure of the early opening is no answer to the transaction that is queued behind it. */
+  @Test
+  void movesTasksOffWorkerWhoseSinkHangsAfterAFailedOpening() {
+    injectFault("sink", Fault.HANG);
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    run.sink =
+        CopyingCluster.interceptMethod(
+            Sink.class,
+            run.sink,
+            "openSession",
+            (_, open) -> {
+              if (!isFirst.getAndSet(false)) return open.call();
+              run.sleepFor(Duration.ofSeconds(3));
+              faultyWorkers.add(run.loop.getCurrentProcess().getNodeName());
+              throw new IOException("The server is unreachable");
+            });
+    run.runScript(
+        () -> {
+          run.addNumbers(ROW_COUNT, Duration.ofSeconds(10));
+          run.submitJob(1);
+          run.waitForRows(ROW_COUNT);
+        });
+  }
+
+  @Test
+  void keepsEpochWhileAStopWaitsForASlowDiscoveryOfPartitions() {
+    AtomicBoolean isSlow = new AtomicBoolean();
+    run.hasEventTime = true;
+    run.source =
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class,
+            run.source,
+            "discoverPartitions",
+            (_, discover) -> {
+              if (isSlow.get()) run.sleepFor(Duration.ofSeconds(20));
+              return discover.call();
+            });
+    run.source =
+        CopyingCluster.<Source<Long>>interceptMethod(
+            Source.class,
+            run.source,
+            "checkReachable",
+            (_, check) -> {
+              run.sleepFor(Duration.ofSeconds(20));
+              return check.call();
+            });
+    run.runScript(
+        () -> {
+          startJob();
+          isSlow.set(true);
+          run.sleepFor(Duration.ofSeconds(2));
+          run.sendRequest(control -> control.stopJob(CopyingCluster.JOB_NAME));
+
+          assertThat(run.getStatus().recoveries()).isEmpty();
+        });
+  }
+
   @Test
   void keepsWorkerWhoseCommitsAreLong() {
     run.sink =

@@ -550,7 +550,7 @@ public final class AttemptController {
    * The next attempt reads nothing of that source, so its checkpoints need no check.
    */
   private boolean isBlockedByUnreachableSource() {
-    if (pending == null || findUncheckedSource().isEmpty() || findOutage().isEmpty()) return false;
+    if (pending == null || findUncheckedSource().isEmpty() || findFailure().isEmpty()) return false;
     boolean isRequested = requestedCheckpoint >= nextCheckpoint - 1;
     if (!isRequested && countStreams() == 1) return false;
     Duration timeout =
@@ -639,6 +639,11 @@ public final class AttemptController {
 
   /** Returns which store, input or sink the attempt waits for. */
   public Optional<String> findOutage() {
+    return findFailure().or(() -> findStall(_ -> true));
+  }
+
+  /** Unlike a stall, a failure shows that a call is not merely slow. */
+  private Optional<String> findFailure() {
     Optional<String> workerOutage =
         listMetrics().stream().flatMap(metrics -> Stream.ofNullable(metrics.outage())).findFirst();
     return retrier
@@ -649,8 +654,7 @@ public final class AttemptController {
                     .flatMap(Publications::findOutage)
                     // The backlog of a sink that is down may have filled the snapshot store.
                     .map(outage -> workerOutage.map(first -> first + "; " + outage).orElse(outage)))
-        .or(() -> workerOutage)
-        .or(() -> findStall(_ -> true));
+        .or(() -> workerOutage);
   }
 
   /**
