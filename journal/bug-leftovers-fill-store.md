@@ -9,6 +9,7 @@
 **Fix.** A job whose output is checked is swept on its schedule, also without a publication. A sweep deletes what ended attempts have written for checkpoints after the saved one, whose numbers are never used again.
 
 A [copy of the metadata](cold-starts.md) would take its original's newer checkpoints for such objects. So each cold start draws a start id, which is in the names of its attempts' objects, and only those with the record's id are deleted. A self-contained directory keeps its id.
+A ZooKeeper that has lost writes keeps the id too, and the output check skips a sink that is down. So nothing is deleted this way while the store has a manifest beyond the record (`LeftoverTest`).
 
 **Rejected.** Keeping only what precedes a stored manifest: a running original has none yet for the checkpoint in flight.
 

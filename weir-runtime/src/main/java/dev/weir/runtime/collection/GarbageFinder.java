@@ -167,11 +167,12 @@ public final class GarbageFinder {
   /**
    * Returns and forgets the candidates that ended attempts have written after the latest saved
    * checkpoint. No attempt uses their numbers again. Those of another start id may belong to a copy
-   * of {@code record}, which must not have lost writes.
+   * of {@code record}. There are none while a manifest shows that it has lost writes.
    */
   public List<String> takeLeftovers(JobRecord record, List<CheckpointRef> retained) {
     String startId = record.coldStarts().startId();
-    if (startId == null) return List.of();
+    if (startId == null || ObjectAudit.findLaterManifest(candidates, record).isPresent())
+      return List.of();
     CheckpointLog log = record.getRetainedCheckpoints().withRetained(retained);
     long lastSaved =
         Stream.of(
