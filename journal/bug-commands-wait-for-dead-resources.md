@@ -16,6 +16,8 @@ The hung call cannot be aborted, so that backup may still complete, and a mount 
 
 **Regression.** An independent test of this fix found that the flush waited for a checkpoint that a full backlog withholds, so a dead sink could no longer be dropped (`upgrade-hangs-beside-full-backlog`). The changed sinks then only publish what is saved (`SeveralSinksTest.dropsSinkThatIsDownWithAFullBacklog`).
 
+That test also saw an upgrade refused as "not running" while a finished job waited for a dead sink. The refusal now names the way out, a cancel and a resume (`advisesCancelAndResumeForUpgradeAfterTheLastCheckpoint`).
+
 **Unchanged.** A stop waits for all sinks, as documented. A rescale of a job whose only sink is down is applied, and returns when the sink does.
 
 **Replaced test.** `HeapReservationTest.acceptsUpgradeThatLacksWorkersButNoHeap` required the acceptance that stopped the output. Its successor requires the refusal, and still that heap is not blamed.

@@ -13,4 +13,6 @@ and its own probe fails in the last three. A slow broker passes the writer's pro
 
 **Cost.** One more default method in `Sink`. A link above 520 kbit/s keeps its tasks, however fast the others are.
 
+**Open.** An independent test saw the same with one worker's link to the snapshot store at 1 Mbit/s. Uploads report no rate to compare; no fix was tried.
+
 **Test.** `SaturatedLinkTest`. It replaces one that allowed up to five writes on equal links; that must now be one. The original case passes.

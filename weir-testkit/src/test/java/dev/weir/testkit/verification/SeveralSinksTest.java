@@ -476,6 +476,22 @@ final class SeveralSinksTest {
   }
 
   @Test
+  void advisesCancelAndResumeForUpgradeAfterTheLastCheckpoint() {
+    runWithLake(
+        _ -> {},
+        (run, lake) -> {
+          startOutage(run, lake);
+          assertThat(
+                  run.client.sendRequest(
+                      control -> control.stopJob(run.job.getName()), REQUEST_TIMEOUT))
+              .isEmpty();
+
+          assertThatThrownBy(() -> upgradeJob(run, "/second"))
+              .hasMessageContaining("run weir cancel");
+        });
+  }
+
+  @Test
   void abandonsUnpublishedRowsOnlyByName() {
     runWithLake(
         _ -> {},

@@ -130,8 +130,10 @@ public final class JobCommands {
           if (isTargetPending(record, configuration, submission, null))
             return record.withJoinedRequest(tag.id());
           checkNotWithdrawn(record.spec());
-          if (!controller.isActive() || !record.goal().state().isActive())
-            throw createRefusal(Upgrade.NOT_RUNNING_MESSAGE);
+          if (!controller.isActive()) throw createRefusal(Upgrade.NOT_RUNNING_MESSAGE);
+          if (!record.goal().state().isActive())
+            throw createRefusal(
+                "The job has saved its last checkpoint, and only waits for its sinks. To change it now, run weir cancel, and pass the changes to weir resume.");
           checkNothingPending(record.spec());
           checkBaseDigest(record, configuration, submission);
           return isApplied(record, configuration, submission)
