@@ -12,3 +12,5 @@ The independent tests suspected these. Each finding is from reading the code; no
 | `/health` | It builds the whole status in the leader's event loop without credentials, and returns none of it. Not changed |
 | Copies of staged rows have no bound | They share the limit of staged output, but their indexes did not count, and exceed parts of a few rows. They count now (`StagedOutputTest`) |
 | The collector's unapplied changes have no bound | They are the object names of the checkpoints that no sink has, so `--max-sink-backlog` bounds them, as it does a sweep's listing. Not changed |
+| 420 stores in 128 MiB died after an outage of S3 | Not reproduced on real processes with an outage of 60 s, after which the job caught up. A longer one was not tried; [its known cause is fixed](bug-store-outage-fills-heap.md) |
+| Iceberg maintenance through a REST catalog | No fault found: `RestCatalogTest` runs the contract's tests of expiry, compaction and abandoned files against SeaweedFS |
