@@ -35,6 +35,6 @@ The first version also took a silent discovery of partitions for an unreachable 
 **Cost.** A hung server holds up to 64 threads of a worker for each job. A sink that is down is probed every 4 s by up to four workers, now also in a job with several sinks. A halt for a file can come up to 16 s later while another server is silent.
 A commit of over 20 s that saturates its link, so that probes time out, can cost a recovery; the threshold then doubles.
 
-**Not covered.** A preparation on a worker without the mount is refused, and not repeated on another. With its input down for all, a job whose workers all read that input has no control for a second fault.
+**Not covered.** A preparation that misses an input path is repeated on a second worker, but one that sees a bare mount point for the output is refused. With its input down for all, a job whose workers all read that input has no control for a second fault.
 
 **Tests.** `HungResourceTest`, `SeveralSinksTest.movesTaskOffWorkerThatIsCutOffFromInputWhileOneSinkIsDown` and `movesTasksToIdleWorkerThatAloneReachesOneSink`, `DirectorySinkTest.writesNothingBelowBareMountPoint`.

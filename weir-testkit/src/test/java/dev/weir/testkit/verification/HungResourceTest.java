@@ -186,6 +186,19 @@ final class HungResourceTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"worker0", "worker1"})
+  void acceptsSubmissionWhileOneWorkerLacksTheInput(String worker) {
+    injectFault("source", Fault.ABSENCE);
+    faultyWorkers.add(worker);
+    run.runScript(
+        () -> {
+          run.addNumbers(ROW_COUNT, Duration.ofSeconds(1));
+          run.submitJob(2);
+          run.waitForRows(ROW_COUNT);
+        });
+  }
+
   @Test
   void keepsWorkerWhoseCommitsAreLong() {
     run.sink =

@@ -148,11 +148,11 @@ public final class Preparation {
   }
 
   /**
-   * An I/O failure may affect only its worker, so it counts only once a second worker, if any, was
-   * asked and no request is unanswered.
+   * An I/O failure or a missing path may affect only its worker, so it counts only once a second
+   * worker, if any, was asked and no request is unanswered.
    */
   private boolean isFinal(Report.PrepareFailed report) {
-    if (report.failure().haltCount() > 0) return true;
+    if (report.failure().haltCount() > 0 && !report.failure().mayBeLocal()) return true;
     if (requestCount == 1) sendRequest();
     requestIdsByWorker.values().remove(report.requestId());
     // In an outage for all workers, further requests would postpone the refusal.
