@@ -10,5 +10,6 @@
 
 **Test.** `TimerPrefetchTest.visitsNoLoadedTimersAfterSmallSnapshots`.
 
-**Two other leads of that review.** A task has at most 32,767 pages, and a row above 1 MiB gets its own, so such rows reach the limit at 32 GiB. That follows from `RowArena.addPage`, and was not run; the manual now states it.
+**Other leads of that review.** A task has at most 32,767 pages, and a row above 1 MiB gets its own, so such rows reach the limit at 32 GiB. That follows from `RowArena.addPage`, and was not run; the manual now states it.
 The message for a null value in an aggregation advised `filterRows`, which a saved job may not add. It now gives that advice only for a new job.
+A third lead said that removing an asynchronous call needs `--drop-saved`. `RestorePlanner.checkFunctions` checks only keyed functions, and exempts an upsert stream's shuffle; such a call is neither. That was read, and not run.
