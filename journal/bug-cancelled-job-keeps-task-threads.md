@@ -12,6 +12,6 @@ The delay spares the thread-local values of other jobs at an ordinary cancel.
 **A regression.** The first version also interrupted the old thread. Its independent test killed a worker while a static initializer ran for 8 s (`interrupted-initializer-halts-job`).
 The interrupt made the class unusable for the next attempt, and the job halted. An interrupt also closes a channel that the attempts share. It is no longer sent.
 
-**Cost.** A blocked call keeps one thread and its task's memory until it returns.
+**Cost.** A blocked call keeps one thread and its task's memory until it returns. A call that never returns therefore costs one more thread at each restart, which a checkpoint without progress causes every 10 minutes.
 
-**Test.** `TaskThreadTest.replacesThreadOfCancelledTaskWithoutInterrupt`.
+**Test.** `TaskThreadTest.replacesThreadOfCancelledTaskWithoutInterrupt`, and the case as a regular test, which also covers the call in `Task.cancel`. It waits 60 s instead of 15 s; the function blocks for an hour.
