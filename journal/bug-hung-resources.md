@@ -38,3 +38,4 @@ A commit of over 20 s that saturates its link, so that probes time out, can cost
 **Not covered.** A preparation that misses an input path is repeated on a second worker, but one that sees a bare mount point for the output is refused. With its input down for all, a job whose workers all read that input has no control for a second fault.
 
 **Tests.** `HungResourceTest`, `SeveralSinksTest.movesTaskOffWorkerThatIsCutOffFromInputWhileOneSinkIsDown` and `movesTasksToIdleWorkerThatAloneReachesOneSink`, `DirectorySinkTest.writesNothingBelowBareMountPoint`.
+The scripts `stores/hung-output-mount-keeps-publisher` and `stores/hung-cache-disk-blocks-restore` hang real mounts. They passed with their limit of 30 s, and as regular tests allow 120 s for a loaded machine.
