@@ -16,7 +16,7 @@
 What cannot be freed is counted exactly, for all tables of the job, and the job halts if that leaves under 48 MiB.
 A first limit of half of the heap halted a job that ran, with 530,000 rows in 256 MiB; an independent test of the fix found that.
 
-**Cost.** Each row's encoding, and one more decoding. A table that does not fit decoded causes frequent full collections.
+**Cost.** Each row's encoding, and one more decoding. A table that does not fit decoded causes frequent full collections, and an independent test found one near the heap's size 2 to 4 times slower than before.
 Keeping the decoded rows during the load was tried first: the original case then took 42 s on a loaded machine.
 
 **Test.** `BroadcastHeapTest`; the case was `files/broadcast-table-fills-heap`.

@@ -10,4 +10,4 @@
 
 **Cost.** Other buffers of such a job spill sooner. Keys that exceed the larger table, at most 65,536, are still not merged if they recur in turn.
 
-**Test.** `TaskBudgetTest.mergesMoreGroupsThanFitIntoOneShare`; the case was `stores/group-limit-saturates-link`.
+**Test.** `TaskBudgetTest.mergesMoreGroupsThanFitIntoOneShare`; the case was `stores/group-limit-saturates-link`. It is not kept, because its limit on the lag at a million records/s depends on the load of the machine.

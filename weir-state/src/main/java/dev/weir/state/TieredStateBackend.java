@@ -42,9 +42,6 @@ public final class TieredStateBackend implements StateBackend {
   /** For all stores together. More would only wait for a connection to S3. */
   static final int MAX_RUNNING_READ_AHEADS = 256;
 
-  /** With less, the indexes of one lookup evict each other, and each lookup reads them again. */
-  private static final int MIN_TABLE_CACHE_BYTES = 32 << 10;
-
   private final SharedResources resources;
   private final BackgroundQueue viewLookupQueue;
 
@@ -69,7 +66,7 @@ public final class TieredStateBackend implements StateBackend {
             new MemoryBudget(budgetBytes - cacheBytes, settings.timerHeapBytes()),
             new TableCache(
                 Math.max(
-                    MIN_TABLE_CACHE_BYTES,
+                    TableCache.MIN_LIMIT_BYTES,
                     Math.min(cacheBytes, HeapBudget.TABLE_CACHE.getLimitBytes()))),
             new DiskCache(settings.cacheDirectory(), settings.diskBudgetBytes()),
             tableSizes,

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * store. Local blocks are left to the operating system's page cache. Thread-safe.
  */
 public final class TableCache {
+  /** With less, the indexes of one lookup evict each other, and each lookup reads them again. */
+  public static final int MIN_LIMIT_BYTES = 32 << 10;
+
   private static final long MAX_BLOCK_BYTES = 32 << 20;
 
   /** One lookup may fill a limit divided by this with bytes that it may not need. */
@@ -31,7 +34,9 @@ public final class TableCache {
 
   /** Sets the limit to {@code fraction} of the initial one. The next additions evict the excess. */
   public synchronized void scaleLimit(double fraction) {
-    long limitBytes = (long) (fraction * (double) fullLimitBytes);
+    long limitBytes =
+        Math.max(
+            Math.min(fullLimitBytes, MIN_LIMIT_BYTES), (long) (fraction * (double) fullLimitBytes));
     blockLimitBytes = Math.min(limitBytes / 4, MAX_BLOCK_BYTES);
     indexLimitBytes = limitBytes - blockLimitBytes;
   }
