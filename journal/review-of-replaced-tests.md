@@ -142,3 +142,8 @@ A developer who wrote none of the changes read the history of these tests. Resto
 | `ClockModelTest` | The same. `reachesEndTimeOfHistory` went with the generated source of history |
 | `JobLifecycleTest` | A savepoint now waits for the sink, so the request times out. The test still asserts unpublished output, and the same refusal |
 | `SeveralSinksTest` | The savepoint during an outage moved to a test that expects its refusal. Stricter |
+
+## The check of an attempt's last checkpoint
+
+`ProtocolChecker` required that no checkpoint follows one whose trigger has `isLast`, and seed 811723 failed it. A leader with two jobs was handing over: one job had published its last checkpoint, and saved an empty one while the other was still publishing.
+The flag only promises that the sources read nothing more, and an empty checkpoint has no exemption from the backlog's limit. The checker now requires equal offsets.

@@ -52,7 +52,7 @@ final class ProtocolChecker {
     long startNanos;
     CheckpointManifest restorePoint;
     Placement placement;
-    boolean hasSavedLastCheckpoint;
+    Map<String, Long> lastOffsets;
     final Map<Long, Set<String>> acknowledgingNodesByCheckpoint = new HashMap<>();
   }
 
@@ -207,14 +207,16 @@ final class ProtocolChecker {
         epoch,
         nodes,
         attempt.placement);
-    // Only the last checkpoint may exceed a full backlog, so the engine's flag must be true.
+    // Only the last checkpoint may exceed a full backlog, so the engine's flag must be true. A job
+    // saves on without input while a handover waits for other jobs.
+    CommitRecord commit = manifest.createCommitRecord(epoch);
     checkThat(
-        !attempt.hasSavedLastCheckpoint,
-        "P4: checkpoint %d follows the last one of epoch %d",
+        attempt.lastOffsets == null || attempt.lastOffsets.equals(commit.offsets()),
+        "P4: checkpoint %d has read input after the last one of epoch %d",
         checkpoint,
         epoch);
-    attempt.hasSavedLastCheckpoint = lastCheckpoints.contains(checkpoint);
-    savedCommits.add(manifest.createCommitRecord(epoch));
+    if (lastCheckpoints.contains(checkpoint)) attempt.lastOffsets = commit.offsets();
+    savedCommits.add(commit);
     if (sinksChecker != null) {
       sinksChecker.checkSave(manifest, lastCheckpoints.contains(manifest.checkpoint()));
       return;
