@@ -2,7 +2,7 @@
 
 **Found by** an independent test of connectors.
 
-**How it showed.** One bit lowered a base offset on a follower, and the job lost 4 records and repeated 4 (`t2/damaged-base-offset-loses-records`). One raised a leader epoch, and the job never read again (`t2/damaged-leader-epoch-stops-job`).
+**How it showed.** One bit lowered a base offset on a follower, and the job lost 4 records and repeated 4 (`damaged-base-offset-loses-records`). One raised a leader epoch, and the job never read again (`damaged-leader-epoch-stops-job`).
 
 **Cause.** The CRC covers neither field. A response's first batch could start anywhere below the position, and the position saved any epoch.
 

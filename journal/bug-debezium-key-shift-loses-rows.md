@@ -17,8 +17,8 @@ A transaction id cannot replace the position, because ids do not ascend with com
 **Cost.** Version 4 of a table's rows. Each key with a position has about 6 more bytes, and a change stream encodes each row once more. Each event's `source` is parsed.
 The job halts needlessly if a truncation was hidden, or a row of an ad hoc snapshot is ahead of the stream, and one transaction then inserts and deletes that key.
 
-**Rows without a position** come from an earlier release or an incremental snapshot. The third version took every insert over one for new, and an independent test of that fix halted it with Debezium's repeat after an upgrade (`t5/replay-after-upgrade-halts-table`).
-It also halted it after compaction had removed a delete (`t5/compacted-delete-halts-table`), so the reader now tells each record of the last gap.
+**Rows without a position** come from an earlier release or an incremental snapshot. The third version took every insert over one for new, and an independent test of that fix halted it with Debezium's repeat after an upgrade (`replay-after-upgrade-halts-table`).
+It also halted it after compaction had removed a delete (`compacted-delete-halts-table`), so the reader now tells each record of the last gap.
 Over a row without a position, or one before a gap, only a key update counts as new, by its header `__debezium.oldkey`. A plain insert of a second row, with equal values or over a change stream's entry of an earlier release, has the bytes of a repeat, and stays undetected (`files/debezium-second-row-without-position`).
 
 **Test.** `KeyShiftTest`, `ChangeStreamTest.haltsOnlyIfTransactionDeletesOldRowAfterInsertingNewOne`, `DebeziumFormatsTest.keepsLogPositionOfEachChange`.

@@ -11,7 +11,7 @@
 | A table with `id` and `_id` was refused | The images were searched for the key's name alone | The row's similar names are matched too |
 
 **First attempts.** Rejecting every such event halted at the delete of a real key 0. So did requiring other values in `before`: an independent retest showed that Debezium fills it with defaults and epochs.
-The next version took any entry of the key as a row that it had had. An independent test of reports showed that a tombstone, which outlives its `d` event, then disabled the check (`t2/tombstone-disables-zero-key-check`). Such a tombstone now marks its entry, in 2 more bytes. Marking the deletions of rows instead halted a repeated delete over the entry of an earlier release.
+The next version took any entry of the key as a row that it had had. An independent test of reports showed that a tombstone, which outlives its `d` event, then disabled the check (`tombstone-disables-zero-key-check`). Such a tombstone now marks its entry, in 2 more bytes. Marking the deletions of rows instead halted a repeated delete over the entry of an earlier release.
 
 **Cost.** A false halt if compaction has removed the row of a real key 0, and kept its `d` event.
 

@@ -11,7 +11,7 @@ If the commit ends over 1 s after the check, the session reads them once more, a
 
 **After a failed session.** The first fix missed a session that fails between that check and a commit that Kafka completes later: the recovery found a commit marker after deleted rows, as after an ordinary expiry during a long stop.
 The brokers' timestamps tell the two apart. A session now checks again after a slow write of its commit record, so the rows existed at most 1 s before that record. If a marker is over 1 s younger than the record, rows are gone, and the checkpoint is not recorded as published, the job halts (`SlowCommitCheck`).
-That also halts a job that was killed in a slow commit and stays down past retention, whose rows consumers may have read. A continuation in another cluster is refused likewise, since the lost job record alone knew of the publication (`t5/expired-rows-refuse-continuation`, a part of `kafka/continuation-refused-after-retention`). Both halts need `--accept-lost-rows`; before, any resume continued.
+That also halts a job that was killed in a slow commit and stays down past retention, whose rows consumers may have read. A continuation in another cluster is refused likewise, since the lost job record alone knew of the publication (`expired-rows-refuse-continuation`, a part of `kafka/continuation-refused-after-retention`). Both halts need `--accept-lost-rows`; before, any resume continued.
 
 **Cost.** One more request to each broker for each commit, and one for each session.
 

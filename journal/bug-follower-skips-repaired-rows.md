@@ -2,7 +2,7 @@
 
 **Found by** an independent test of connectors.
 
-**How it showed.** Kafka committed a commit record and aborted its rows in one partition, and the job repaired that. A follower made 15 of 30 rows late, or finished without them (`t2/follower-skips-repaired-rows`).
+**How it showed.** Kafka committed a commit record and aborted its rows in one partition, and the job repaired that. A follower made 15 of 30 rows late, or finished without them (`follower-skips-repaired-rows`).
 
 **Cause.** A repair has no commit record, so its rows lie after the recorded position. The follower passed the aborted range, and applied the watermark.
 

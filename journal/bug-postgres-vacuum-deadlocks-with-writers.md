@@ -2,7 +2,7 @@
 
 **Found by** an independent test of connectors.
 
-**How it showed.** A plain `VACUUM FULL` took 21 to 41 s, without output or logins (`t2/vacuum-full-deadlocks-with-writers`).
+**How it showed.** A plain `VACUUM FULL` took 21 to 41 s, without output or logins (`vacuum-full-deadlocks-with-writers`).
 
 **Cause.** The main transaction held locks on `weir_progress` and on the catalogs that it had queried, and waited for writers that were queued behind the command.
 

@@ -10,7 +10,7 @@
 | Two spellings of one Debezium key bring a deleted row back | Reproduced; no program can know, see below |
 | Deferring a foreign key also moves a deferrable trigger past the check of upserts | Reproduced. Such triggers are set back to immediate: `PostgresLayoutsTest.checksUpsertsAfterDeferrableTrigger` |
 | The delete of a real key 0 in Avro halts at the unit of a column that the job does not read | Reproduced. That column now counts as having a value: `DebeziumFormatsTest.needsNoUnitOfUnreadColumnInDeleteOfKeyZero` |
-| A repeated insert and delete halts if the key's later row equals Debezium's filler values | Reproduced (`t5/replay-over-null-row-halts-table`). A lower `source.lsn` now marks a repeat, except for a key update: another transaction may update the old row during a shift. A plain insert of a second row before such an update goes undetected |
+| A repeated insert and delete halts if the key's later row equals Debezium's filler values | Reproduced (`replay-over-null-row-halts-table`). A lower `source.lsn` now marks a repeat, except for a key update: another transaction may update the old row during a shift. A plain insert of a second row before such an update goes undetected |
 | A first load deletes a published row of a change stream | By reading, it needs an invalid record for which compaction has removed all of the key's valid ones. The result then equals that of a new load. Unchanged |
 
 ## Where no program can know the right result
