@@ -146,4 +146,5 @@ A developer who wrote none of the changes read the history of these tests. Resto
 ## The check of an attempt's last checkpoint
 
 `ProtocolChecker` required that no checkpoint follows one whose trigger has `isLast`, and seed 811723 failed it. A leader with two jobs was handing over: one job had published its last checkpoint, and saved an empty one while the other was still publishing.
-The flag only promises that the sources read nothing more, and an empty checkpoint has no exemption from the backlog's limit. The checker now requires equal offsets.
+The flag only promises that the sources read nothing more. The checker now requires equal offsets.
+A review confirmed the cause, and found that this let every flagged checkpoint exceed a full backlog, so only an attempt's first one is exempt.

@@ -215,10 +215,11 @@ final class ProtocolChecker {
         "P4: checkpoint %d has read input after the last one of epoch %d",
         checkpoint,
         epoch);
-    if (lastCheckpoints.contains(checkpoint)) attempt.lastOffsets = commit.offsets();
+    boolean isExempt = attempt.lastOffsets == null && lastCheckpoints.contains(checkpoint);
+    if (isExempt) attempt.lastOffsets = commit.offsets();
     savedCommits.add(commit);
     if (sinksChecker != null) {
-      sinksChecker.checkSave(manifest, lastCheckpoints.contains(manifest.checkpoint()));
+      sinksChecker.checkSave(manifest, isExempt);
       return;
     }
     unpublished.add(manifest);
