@@ -2,8 +2,9 @@ package dev.weir.state.store;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -27,7 +28,10 @@ public final class ReadAhead<T> {
   private final List<SizedRead<T>> reads;
   private final long limitBytes;
   private final Executor executor;
-  private final ArrayDeque<FutureTask<T>> window = new ArrayDeque<>();
+
+  /** The consumer removes each result from its list, because the executor may retain the task. */
+  private final ArrayDeque<FutureTask<List<T>>> window = new ArrayDeque<>();
+
   private long windowBytes;
   private int consumedCount;
 
@@ -40,11 +44,11 @@ public final class ReadAhead<T> {
   /** Returns the result of the next read. The caller must have dropped the previous one. */
   public T takeResult() throws IOException {
     fillWindow();
-    FutureTask<T> task = window.remove();
+    FutureTask<List<T>> task = window.remove();
     windowBytes -= reads.get(consumedCount++).byteCount();
     task.run();
     try {
-      return task.get();
+      return task.get().removeFirst();
     } catch (ExecutionException e) {
       switch (e.getCause()) {
         case IOException cause -> throw cause;
@@ -62,20 +66,12 @@ public final class ReadAhead<T> {
     while (window.size() < Math.min(MAX_WINDOW_SIZE, reads.size() - consumedCount)) {
       SizedRead<T> read = reads.get(consumedCount + window.size());
       if (!window.isEmpty() && windowBytes + read.byteCount() > limitBytes) return;
-      FutureTask<T> task = new FutureTask<>(read.read()::readValue);
-      if (!window.isEmpty() && read.byteCount() > 0) submitTask(task);
+      FutureTask<List<T>> task =
+          new FutureTask<>(
+              () -> new ArrayList<>(Collections.singletonList(read.read().readValue())));
+      if (!window.isEmpty() && read.byteCount() > 0) executor.execute(task);
       window.add(task);
       windowBytes += read.byteCount();
     }
-  }
-
-  /** A queue of the executor must not retain a result that the consumer has read itself. */
-  private void submitTask(FutureTask<T> task) {
-    WeakReference<FutureTask<T>> reference = new WeakReference<>(task);
-    executor.execute(
-        () -> {
-          FutureTask<T> unconsumed = reference.get();
-          if (unconsumed != null) unconsumed.run();
-        });
   }
 }

@@ -58,7 +58,7 @@ public final class BackgroundCalls implements AutoCloseable {
     return result;
   }
 
-  private static String describeOutage(IOException failure) {
+  static String describeOutage(IOException failure) {
     return "Cannot load a table from Kafka: " + failure.getMessage();
   }
 

@@ -95,11 +95,18 @@ public final class KafkaTableSource<T> implements Source<T> {
   @Override
   public SourceReader<T> openReader(List<PartitionPosition> positions, Runnable dataListener)
       throws IOException {
-    return new KafkaTableReader<>(
-        new TopicLog(unwrapPositions(positions), dataListener),
-        positions.stream().map(TablePosition::decodePosition).toList(),
-        isBounded,
-        dataListener);
+    BackgroundCalls.Call<SourceReader<T>> opener =
+        () ->
+            new KafkaTableReader<>(
+                new TopicLog(unwrapPositions(positions), dataListener),
+                positions.stream().map(TablePosition::decodePosition).toList(),
+                isBounded,
+                dataListener);
+    try {
+      return opener.computeResult();
+    } catch (IOException outage) {
+      return new DeferredReader<>(opener, positions, outage, dataListener);
+    }
   }
 
   @Override
