@@ -14,3 +14,5 @@
 An `openReader` that hangs on all workers, instead of failing, is not deferred.
 
 **Test.** `AddedPartitionTest.savesCheckpointsAfterARecoveryWhileNoReaderCanOpen`.
+
+The first version also removed the Kafka table's own deferred opening, which `FencedBrokerInputTest` requires. That stays, so the two classes named `DeferredReader` overlap until the runtime's is tested with a Kafka table.
