@@ -21,6 +21,11 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
   private static final int DISK_BYTES = 16 << 20;
   private static final int LINK_BYTES = 2 << 20;
   private static final int BLOCK_BYTES = 64 << 10;
+  private static final PauseMeter PAUSE_METER = new PauseMeter(LocalMachineProbe::getProcessNanos);
+
+  static {
+    PAUSE_METER.startThread();
+  }
 
   /** Time that the other threads of the process use counts too, so its own load is no delay. */
   @Override
@@ -69,7 +74,15 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
 
   @Override
   public long getProcessorNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
-        / Runtime.getRuntime().availableProcessors();
+    return getProcessNanos() / Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public long measurePausedNanos() {
+    return PAUSE_METER.measurePausedNanos();
+  }
+
+  private static long getProcessNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

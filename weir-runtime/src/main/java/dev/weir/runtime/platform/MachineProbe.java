@@ -19,6 +19,9 @@ public interface MachineProbe {
   /** Returns the processor time of the process, divided by the number of its processors. */
   long getProcessorNanos();
 
+  /** Returns the total time for which the host has kept the process from running. */
+  long measurePausedNanos();
+
   /** Returns the used heap, with garbage. */
   long getUsedHeapBytes();
 }

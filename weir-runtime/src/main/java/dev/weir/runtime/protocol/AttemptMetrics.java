@@ -24,10 +24,14 @@ public record AttemptMetrics(
     @Nullable String outage,
     @Nullable String warning,
     String blockedChannel,
+    List<CreditWait> creditWaits,
     boolean awaitsCheckpoint,
     long checkpointProgress,
     Map<String, Long> deliveryNanosBySink,
     @Nullable InputSample input) {
+  /** A task had no credit for {@code fraction} of the time, and last waited for that receiver. */
+  public record CreditWait(int receiverStage, int receiverTask, double fraction) {}
+
   /**
    * The end offsets that a worker's readers know.
    *

@@ -49,20 +49,27 @@ public sealed interface Report {
 
   /**
    * Follows every second ping, from the worker's event loop. {@code isDraining} tells whether any
-   * leader has sent a drain command. {@code processorShare} is the fraction of the machine's
-   * processor time that the process has used since the previous heartbeat. {@code clockMillis} is
-   * its monotonic clock. {@code stalls} are those of {@code attempts}.
+   * leader has sent a drain command. {@code clockMillis} is its monotonic clock. {@code stalls} are
+   * those of {@code attempts}.
    */
   record Heartbeat(
       List<AttemptMetrics> attempts,
       Map<String, Long> staleWriteCounts,
       boolean isDraining,
       Readiness readiness,
-      double processorShare,
+      ProcessorTime processorTime,
       ClusterStatus.WorkerUsage usage,
       @Nullable Long clockMillis,
       List<ServerStall> stalls)
       implements Report {}
+
+  /**
+   * The {@code millis} since a worker's previous heartbeat.
+   *
+   * @param usedShare the fraction of the machine's processor time that the process has used
+   * @param pausedShare the fraction of the time for which its host has kept it from running
+   */
+  record ProcessorTime(long millis, double usedShare, double pausedShare) {}
 
   /**
    * What a worker could start without delay.

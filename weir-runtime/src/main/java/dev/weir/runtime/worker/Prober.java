@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,21 +29,27 @@ final class Prober {
   private final Map<ProbeKey, Integer> activeProbeCounts = new HashMap<>();
   private long sampleNanos;
   private long sampleProcessorNanos;
+  private long samplePausedNanos;
 
   Prober(WorkerContext context, MachineProbe machine) {
     this.context = context;
     this.machine = machine;
-    var _ = measureProcessorShare();
+    var _ = measureProcessorTime();
   }
 
-  /** Returns the fraction of the machine's processor time that was used since the last call. */
-  double measureProcessorShare() {
+  /** Measures the time since the last call. */
+  Report.ProcessorTime measureProcessorTime() {
     long previousNanos = sampleNanos;
     long previousProcessorNanos = sampleProcessorNanos;
+    long previousPausedNanos = samplePausedNanos;
     sampleNanos = context.platform().scheduler().getNanos();
     sampleProcessorNanos = machine.getProcessorNanos();
-    return (sampleProcessorNanos - previousProcessorNanos)
-        / (double) Math.max(1, sampleNanos - previousNanos);
+    samplePausedNanos = machine.measurePausedNanos();
+    long elapsedNanos = Math.max(1, sampleNanos - previousNanos);
+    return new Report.ProcessorTime(
+        TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+        (sampleProcessorNanos - previousProcessorNanos) / (double) elapsedNanos,
+        Math.min(1, (samplePausedNanos - previousPausedNanos) / (double) elapsedNanos));
   }
 
   ClusterStatus.WorkerUsage measureUsage() {

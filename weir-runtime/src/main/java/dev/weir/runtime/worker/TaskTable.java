@@ -83,6 +83,7 @@ final class TaskTable {
       Map<String, Long> deliveryNanosBySink) {
     List<JobStatus.StageStatus> stages = new ArrayList<>();
     String blockedChannel = "";
+    List<AttemptMetrics.CreditWait> creditWaits = new ArrayList<>();
     for (int stage = 0; stage < plan.getStageCount() && isComplete(); stage++) {
       List<String> inputStages =
           plan.getUpstreamStages().get(stage).stream().map(plan::getStageName).toList();
@@ -112,6 +113,10 @@ final class TaskTable {
         Channel channel = sample.lastBlockedChannel();
         if (channel != null && blockedFraction > Math.max(0.5, merged.backPressuredFraction()))
           blockedChannel = describeChannel(channel);
+        if (channel != null && blockedFraction > 0)
+          creditWaits.add(
+              new AttemptMetrics.CreditWait(
+                  channel.receiverStage(), channel.receiverTask(), blockedFraction));
         merged =
             merged.mergeWith(
                 new JobStatus.StageStatus(
@@ -138,6 +143,7 @@ final class TaskTable {
         outage,
         warning,
         blockedChannel,
+        creditWaits,
         awaitsCheckpoint,
         checkpointProgress,
         deliveryNanosBySink,

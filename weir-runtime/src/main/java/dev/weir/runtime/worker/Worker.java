@@ -204,7 +204,7 @@ public final class Worker implements AutoCloseable {
             reportedStaleWriteCounts,
             isDraining,
             preloader.checkReadiness(),
-            prober.measureProcessorShare(),
+            prober.measureProcessorTime(),
             prober.measureUsage(),
             TimeUnit.NANOSECONDS.toMillis(context.platform().scheduler().getNanos()),
             attempts.stream()

@@ -484,7 +484,7 @@ final class WorkerAttempt implements TaskListener, Exchange.Listener {
             .or(context.platform().objects()::findOutage);
     if (current == null)
       return new AttemptMetrics(
-          getId(), List.of(), outage.orElse(null), null, "", false, 0, Map.of(), null);
+          getId(), List.of(), outage.orElse(null), null, "", List.of(), false, 0, Map.of(), null);
     outage =
         outage.or(
             () ->

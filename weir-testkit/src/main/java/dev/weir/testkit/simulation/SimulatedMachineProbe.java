@@ -37,6 +37,11 @@ record SimulatedMachineProbe(SimulatedProcess process) implements MachineProbe {
   }
 
   @Override
+  public long measurePausedNanos() {
+    return process.getPausedNanos();
+  }
+
+  @Override
   public long getProcessorNanos() {
     return 0;
   }

@@ -31,6 +31,7 @@ public final class SimulatedProcess implements Scheduler {
   private boolean isDiskHung;
   private boolean isAlive = true;
   private long pauseEndNanos;
+  private long pausedNanos;
   private long maxTaskDelayNanos = MAX_DISPATCH_NANOS;
   private long maxBlockingDelayNanos = MAX_DISPATCH_NANOS;
   private int uniqueIdCount;
@@ -68,7 +69,13 @@ public final class SimulatedProcess implements Scheduler {
     return pauseEndNanos;
   }
 
+  /** Returns the total length of all pauses that have begun. */
+  long getPausedNanos() {
+    return pausedNanos;
+  }
+
   void pauseFor(long durationNanos) {
+    pausedNanos += Math.max(0, durationNanos - Math.max(0, pauseEndNanos - loop.getNanos()));
     pauseEndNanos = Math.max(pauseEndNanos, loop.getNanos() + durationNanos);
   }
 

@@ -1,11 +1,15 @@
 package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import dev.weir.api.KeyedFunction;
+import dev.weir.api.codec.Codecs;
 import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +17,8 @@ import org.junit.jupiter.api.Test;
 final class SlowWorkerTest {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration PERIOD = Duration.ofMillis(150);
+  private static final Duration STARVING_PAUSE = Duration.ofMillis(660);
+  private static final Duration STARVING_PERIOD = Duration.ofMillis(700);
   private static final Duration LONG_FAULT = Duration.ofMinutes(6);
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(30);
 
@@ -102,6 +108,112 @@ final class SlowWorkerTest {
         });
   }
 
+  @Test
+  void movesSeveralWorkersInOneSwitchAndLaterOneWithinSeconds() {
+    runJob(
+        24,
+        HIGH_RATE,
+        run -> {
+          throttleWorker(run, "worker1", LONG_FAULT);
+          throttleWorker(run, "worker2", LONG_FAULT);
+          run.waitForStatus(status -> !status.recoveries().isEmpty());
+          assertThat(listSlowWorkers(run)).containsExactly("worker1", "worker2");
+
+          throttleWorker(run, "worker9", LONG_FAULT);
+          run.sleepFor(Duration.ofSeconds(20));
+          assertThat(getWorker(run, "worker9").taskCount()).isZero();
+          assertThat(run.getStatus().recoveries()).hasSize(2).allMatch(RecoveryStatus::isPlanned);
+        });
+  }
+
+  /** The task of the hot key limits the job, so it would gain nothing. */
+  @Test
+  void movesNothingWhileJobWaitsForHotKeyOnAnotherWorker() {
+    CopyingCluster run = new CopyingCluster(4);
+    run.graph =
+        pipeline ->
+            pipeline
+                .readSource("input", run.source)
+                .partitionByKey(number -> number % 4 == 0 ? number : -1, Codecs.LONG, Codecs.LONG)
+                .applyFunction("wait", _ -> createDelayingFunction(run))
+                .writeAppends("rows", CopyingCluster.Row.class);
+    run.runScript(
+        () -> {
+          run.addNumbers(200 * (int) INPUT_TIME.toSeconds(), INPUT_TIME);
+          run.submitJob(4 * TASKS_PER_WORKER);
+          String message =
+              run.waitForStatus(status -> status.message().contains("is saturated")).message();
+          throttleWorker(run, message.contains("worker2") ? "worker1" : "worker2", LONG_FAULT);
+          assertNoSwitch(run);
+        });
+  }
+
+  private static KeyedFunction<Long, Long, CopyingCluster.Row> createDelayingFunction(
+      CopyingCluster run) {
+    return (_, _) -> run.sleepFor(RECORD_TIME);
+  }
+
+  /** The probes would take 3 s, after the lag has become high. */
+  @Test
+  void excludesWorkerThatHardlyRunsWithinThreeSeconds() {
+    runJob(
+        4,
+        HIGH_RATE,
+        run -> {
+          throttleWorker(run, "worker2", LONG_FAULT, STARVING_PAUSE, STARVING_PERIOD);
+          run.sleepFor(Duration.ofSeconds(3));
+          assertThat(getWorker(run, "worker2").taskCount()).isZero();
+
+          run.waitForRows(countRecords(4, HIGH_RATE));
+          assertThat(run.getStatus().recoveries())
+              .singleElement()
+              .extracting(RecoveryStatus::cause, STRING)
+              .startsWith("Worker worker2 is slow: its host has paused it");
+        });
+  }
+
+  @Test
+  void excludesNoWorkerForTwoPausesInSuccession() {
+    runJob(
+        4,
+        HIGH_RATE,
+        run -> {
+          for (int count = 0; count < 6; count++) {
+            throttleWorker(
+                run,
+                "worker2",
+                Duration.ofSeconds(1),
+                Duration.ofMillis(900),
+                Duration.ofMillis(940));
+            run.sleepFor(Duration.ofMillis(6100));
+          }
+          assertNoSwitch(run);
+        });
+  }
+
+  /** No few workers cause the waits, so a move would gain nothing. */
+  @Test
+  void movesNothingIfAllHostsWithholdVaryingShares() {
+    runJob(
+        24,
+        HIGH_RATE,
+        run -> {
+          SplittableRandom random = new SplittableRandom(1);
+          Duration duration = Duration.ofSeconds(10);
+          for (int count = 0; count < 4; count++) {
+            for (int index = 0; index < 24; index++)
+              throttleWorker(
+                  run,
+                  "worker" + index,
+                  duration,
+                  PERIOD.multipliedBy(random.nextInt(5, 61)).dividedBy(100),
+                  PERIOD);
+            run.sleepFor(duration);
+          }
+          assertThat(run.getStatus().recoveries()).isEmpty();
+        });
+  }
+
   private static void assertNoSwitch(CopyingCluster run) {
     run.sleepFor(OBSERVATION_TIME);
     assertThat(listSlowWorkers(run)).isEmpty();
@@ -125,8 +237,13 @@ final class SlowWorkerTest {
   }
 
   private static void throttleWorker(CopyingCluster run, String name, Duration duration) {
-    for (long nanos = 0; nanos < duration.toNanos(); nanos += PERIOD.toNanos())
-      run.loop.scheduleAction(nanos, () -> run.cluster.pauseNode(name, PAUSE));
+    throttleWorker(run, name, duration, PAUSE, PERIOD);
+  }
+
+  private static void throttleWorker(
+      CopyingCluster run, String name, Duration duration, Duration pause, Duration period) {
+    for (long nanos = 0; nanos < duration.toNanos(); nanos += period.toNanos())
+      run.loop.scheduleAction(nanos, () -> run.cluster.pauseNode(name, pause));
   }
 
   private static List<String> listSlowWorkers(CopyingCluster run) {

@@ -59,7 +59,9 @@ final class RetiredAttempt {
   }
 
   void handleTick() {
-    if (attempt != null && ++tickCount > Timeouts.countTicks(PUBLICATION_TIMEOUT)) endAttempt();
+    if (attempt == null) return;
+    if (++tickCount > Timeouts.countTicks(PUBLICATION_TIMEOUT)
+        || attempt.getWorkers().stream().anyMatch(WorkerSession::isStarved)) endAttempt();
   }
 
   void endAttempt() {

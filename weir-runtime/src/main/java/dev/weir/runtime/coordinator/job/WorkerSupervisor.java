@@ -38,6 +38,9 @@ public final class WorkerSupervisor {
    */
   private static final Duration TOLERATED_DELAY = Duration.ofSeconds(2);
 
+  /** This much lag beyond the interval is worth a response to the pauses that workers report. */
+  private static final Duration NOTICEABLE_DELAY = Duration.ofSeconds(1);
+
   private static final double BUSY_TASK_FRACTION = 0.5;
 
   private static final Duration RESTORE_TIMEOUT = Duration.ofMinutes(10);
@@ -52,6 +55,7 @@ public final class WorkerSupervisor {
   /** The workers of the attempt, by the time of their latest restore or acknowledgement. */
   private final Set<WorkerSession> workersByReportTime = new LinkedHashSet<>();
 
+  private WaitAttribution waits = new WaitAttribution();
   private Duration restoreTimeout = RESTORE_TIMEOUT;
   private int attemptTickCount;
 
@@ -73,12 +77,15 @@ public final class WorkerSupervisor {
     workersByReportTime.clear();
     workersByReportTime.addAll(workers);
     attemptTickCount = 0;
+    waits = new WaitAttribution();
     slowWorkerCheck.recordAttempt();
   }
 
   void recordReport(WorkerSession worker, Report.AttemptReport report) {
     if ((report instanceof Report.Restored || report instanceof Report.Acknowledged)
         && workersByReportTime.remove(worker)) workersByReportTime.add(worker);
+    if (report instanceof Report.Acknowledged)
+      waits.recordAcknowledgement(worker, workersByReportTime.size());
   }
 
   public void recordPass(WorkerSession worker, Report.ProbePassed report) {
@@ -116,6 +123,15 @@ public final class WorkerSupervisor {
     if (stall.isPresent()) return stall;
     attemptTickCount++;
 
+    PeerComparison processors = Objects.requireNonNull(comparisons.get(Resource.PROCESSOR));
+    Optional<String> starvation =
+        isDelayed()
+            ? processors.excludeStarvedWorkers(attempt.getWorkers(), placements::canRunOn)
+            : Optional.empty();
+    if (starvation.isPresent()) {
+      shareExclusions(processors);
+      return starvation;
+    }
     if (attempt.isRunning()) checkSlowWorkers(attempt);
 
     // A silence may be the first sign of a slow machine, so a worker is probed before it returns.
@@ -143,28 +159,35 @@ public final class WorkerSupervisor {
                       placements::canRunOn,
                       roundNumber -> createProbe(resource, roundNumber)));
       if (cause.isPresent()) {
-        // One slow resource of a machine under load can delay the probe of another.
-        Set<WorkerSession> excluded = new LinkedHashSet<>(entry.getValue().getExcludedWorkers());
-        comparisons.values().forEach(comparison -> comparison.addExcludedWorkers(excluded));
+        shareExclusions(entry.getValue());
         return cause;
       }
     }
     return Optional.empty();
   }
 
+  /** One slow resource of a machine under load can delay the probe of another. */
+  private void shareExclusions(PeerComparison origin) {
+    Set<WorkerSession> excluded = new LinkedHashSet<>(origin.getExcludedWorkers());
+    comparisons.values().forEach(comparison -> comparison.addExcludedWorkers(excluded));
+  }
+
   private void checkSlowWorkers(AttemptController attempt) {
+    waits.handleTick(attempt);
     List<WorkerSession> workers = attempt.getWorkers();
     // The lag of a source that tells no end offsets does not include its backlog.
     boolean isBehind = isLagHigh() || monitor.findBottleneck().isPresent();
+    boolean isLimitedByWorkers =
+        workers.stream().anyMatch(WorkerSupervisor::hasBusyTask) || attempt.isLimitedByWorkers();
     long busyCount =
         workers.stream().filter(worker -> worker.isBusy() || hasBusyTask(worker)).count();
     slowWorkerCheck.handleTick(
         new SlowWorkerCheck.Request(
             workers,
             attempt.getPlacement().getParallelism(),
-            isBehind
-                && (workers.stream().anyMatch(WorkerSupervisor::hasBusyTask)
-                    || attempt.isLimitedByWorkers()),
+            waits::computeShares,
+            isLimitedByWorkers && isDelayed(),
+            isLimitedByWorkers && isBehind,
             isBehind && 2 * busyCount >= workers.size(),
             placements::canRunOn,
             roundNumber -> createProbe(Resource.PROCESSOR_SHARE, roundNumber)));
@@ -195,9 +218,20 @@ public final class WorkerSupervisor {
   }
 
   boolean isLagHigh() {
-    long intervalMillis = job.getConfiguration().settings().checkpointIntervalMillis();
-    return monitor.computeLagMillis() - job.getMinCommitIntervalMillis() - intervalMillis
-        > Math.max(intervalMillis, TOLERATED_DELAY.toMillis());
+    return computeExcessLagMillis() > Math.max(getIntervalMillis(), TOLERATED_DELAY.toMillis());
+  }
+
+  private boolean isDelayed() {
+    return computeExcessLagMillis() > NOTICEABLE_DELAY.toMillis()
+        || monitor.findBottleneck().isPresent();
+  }
+
+  private long computeExcessLagMillis() {
+    return monitor.computeLagMillis() - job.getMinCommitIntervalMillis() - getIntervalMillis();
+  }
+
+  private long getIntervalMillis() {
+    return job.getConfiguration().settings().checkpointIntervalMillis();
   }
 
   /** Returns the fraction of time in which the worker's busiest task of any job ran. */

@@ -5,6 +5,7 @@ import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Resource;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -42,6 +43,9 @@ public final class PeerComparison {
 
   private static final int MAX_PAUSE_TICKS = Timeouts.countTicks(EXCLUSION.dividedBy(2));
 
+  /** Half of the workers must run for this many times as long as a starved one. */
+  private static final int STARVATION_FACTOR = 3;
+
   /** What a job needs of the comparison at one tick. */
   public record Request(
       List<WorkerSession> attemptWorkers,
@@ -67,7 +71,7 @@ public final class PeerComparison {
   private final Map<WorkerSession, Long> durationNanosByWorker = new HashMap<>();
   private @Nullable Command probe;
   private long roundNumber;
-  private long exclusionRoundNumber;
+  private long exclusionRoundNumber = -1;
   private long roundStartNanos;
   private long limitNanos = ProbeTimeout.MIN_TIMEOUT.toNanos();
   private int slownessFactor = 4;
@@ -215,7 +219,7 @@ public final class PeerComparison {
       }
     }
     suspects.retainAll(request.attemptWorkers());
-    if (isConsistent && !suspects.isEmpty() && canSpareSuspects(request))
+    if (isConsistent && !suspects.isEmpty() && canSpareWorkers(request.capacityCheck(), suspects))
       return Optional.of(excludeSuspects());
     // These probes cost processor time and bandwidth, so a job that stays slow gets few of them.
     remainingPauseTickCount = Math.max(pauseTickCount, 2 * Timeouts.SILENCE_TICKS);
@@ -224,13 +228,42 @@ public final class PeerComparison {
     return Optional.empty();
   }
 
-  private boolean canSpareSuspects(Request request) {
-    return request
-        .capacityCheck()
-        .test(
-            workers.listResponsive().stream()
-                .filter(worker -> !worker.isImpaired() && !suspects.contains(worker))
-                .toList());
+  /**
+   * Excludes the workers of the attempt that are starved while most others are not. That needs no
+   * probe, because they have measured their pauses. Returns why the attempt must restart.
+   */
+  public Optional<String> excludeStarvedWorkers(
+      List<WorkerSession> attemptWorkers, Predicate<List<WorkerSession>> capacityCheck) {
+    List<WorkerSession> starved =
+        attemptWorkers.stream()
+            .filter(worker -> worker.isStarved() && !worker.isImpaired() && isOutlier(worker))
+            .toList();
+    if (starved.isEmpty() || !canSpareWorkers(capacityCheck, starved)) return Optional.empty();
+    starved.forEach(this::excludeWorker);
+    // The probes of excluded workers have no controls, so the limit must not be their timeout.
+    if (limitNanos == ProbeTimeout.MIN_TIMEOUT.toNanos())
+      limitNanos = slownessFactor * NOMINAL_PROBE_DURATION.toNanos();
+    return Optional.of(
+        "Worker %s is slow: its host has paused it for %d%% of the last seconds"
+            .formatted(joinNames(starved), Math.round(100 * starved.getFirst().getPausedShare())));
+  }
+
+  private boolean isOutlier(WorkerSession worker) {
+    List<WorkerSession> responsive = workers.listResponsive();
+    double minRunningShare = STARVATION_FACTOR * (1 - worker.getPausedShare());
+    long fasterCount =
+        responsive.stream()
+            .filter(other -> !other.isStarved() && 1 - other.getPausedShare() >= minRunningShare)
+            .count();
+    return 2 * fasterCount >= responsive.size();
+  }
+
+  private boolean canSpareWorkers(
+      Predicate<List<WorkerSession>> capacityCheck, Collection<WorkerSession> excluded) {
+    return capacityCheck.test(
+        workers.listResponsive().stream()
+            .filter(worker -> !worker.isImpaired() && !excluded.contains(worker))
+            .toList());
   }
 
   private void excludeWorker(WorkerSession worker) {
@@ -241,9 +274,16 @@ public final class PeerComparison {
   private String excludeSuspects() {
     suspects.forEach(this::excludeWorker);
     exclusionRoundNumber = roundNumber;
-    String names = suspects.stream().map(WorkerSession::getName).collect(Collectors.joining(", "));
     String controlName = controls.iterator().next().getName();
     return "Worker %s is slow: its %s takes over %d times as long as that of worker %s"
-        .formatted(names, resource.name().toLowerCase(Locale.ROOT), slownessFactor, controlName);
+        .formatted(
+            joinNames(suspects),
+            resource.name().toLowerCase(Locale.ROOT),
+            slownessFactor,
+            controlName);
+  }
+
+  private static String joinNames(Collection<WorkerSession> sessions) {
+    return sessions.stream().map(WorkerSession::getName).collect(Collectors.joining(", "));
   }
 }

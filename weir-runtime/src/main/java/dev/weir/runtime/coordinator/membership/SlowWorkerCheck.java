@@ -16,16 +16,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Marks the workers that get less than half as much processor time as their peers, while workers
- * limit a job. Such a worker still makes progress, so its tasks move by a planned switch. A {@link
- * PeerComparison} restarts the job for one that is slower still. Runs in the leader's event loop.
- * See journal/slow-workers.md.
+ * Marks the workers that get less than half as much processor time as their peers, while a job is
+ * behind and waits for them. Such a worker still makes progress, so its tasks move by a planned
+ * switch. A {@link PeerComparison} restarts the job for one that is slower still. Runs in the
+ * leader's event loop. See journal/slow-workers.md.
  *
  * <p>Invariant: a worker is marked only if it was slow in {@link #ROUND_COUNT} consecutive rounds,
  * and if the others would process its tasks sooner than it does.
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class SlowWorkerCheck {
   private static final Logger LOG = LoggerFactory.getLogger(SlowWorkerCheck.class);
 
-  private static final int ROUND_COUNT = 5;
+  private static final int ROUND_COUNT = 4;
 
   /** One pause of a process must not span several rounds. */
   private static final Duration MIN_ROUND_DURATION = Duration.ofSeconds(1);
@@ -56,7 +57,13 @@ public final class SlowWorkerCheck {
   /** A move must gain at least this factor, because the moved tasks start with cold caches. */
   private static final double MIN_GAIN_FACTOR = 1.25;
 
-  private static final int MAX_SUSPECT_COUNT = 4;
+  /** The least share of a job's waits for which a worker is probed. */
+  private static final double MIN_SUSPECT_WAIT_SHARE = 0.05;
+
+  /** The least share of a job's waits that the workers of one switch cause together. */
+  private static final double MIN_MOVED_WAIT_SHARE = 0.25;
+
+  private static final int MAX_SUSPECT_COUNT = 8;
   private static final int MAX_CONTROL_COUNT = 3;
   private static final int WORKERS_PER_MARK = 8;
 
@@ -67,17 +74,21 @@ public final class SlowWorkerCheck {
 
   private static final int MIN_PAUSE_TICKS = Timeouts.countTicks(Duration.ofSeconds(2));
   private static final int MAX_PAUSE_TICKS = Timeouts.countTicks(Duration.ofSeconds(16));
-  private static final int PAUSE_AFTER_MOVE_TICKS = Timeouts.countTicks(Duration.ofMinutes(1));
 
   /**
    * A job at one tick.
    *
-   * @param isLimited whether the job lags, and its workers rather than a server are the limit
+   * @param waitShares gives each worker's share of the job's recent waits
+   * @param isDelayed whether the job has begun to lag, and its workers rather than a server are the
+   *     limit
+   * @param isLimited whether its lag is high too
    * @param needsWorkers whether most of its workers are busy too
    */
   public record Request(
       List<WorkerSession> attemptWorkers,
       int parallelism,
+      Supplier<Map<WorkerSession, Double>> waitShares,
+      boolean isDelayed,
       boolean isLimited,
       boolean needsWorkers,
       Predicate<List<WorkerSession>> capacityCheck,
@@ -101,11 +112,12 @@ public final class SlowWorkerCheck {
   private long roundNumber;
   private long roundStartNanos;
   private int completedRoundCount;
+
+  /** The ticks for which the job still counts as limited, since its lag falls at a publication. */
   private int limitedTickCount;
-  private int checkTickCount;
+
   private int pauseTickCount = MIN_PAUSE_TICKS;
-  private int remainingPauseTickCount;
-  private int remainingMoveTickCount;
+  private int idleTickCount;
 
   public SlowWorkerCheck(WorkerRegistry workers, Scheduler scheduler) {
     this.workers = workers;
@@ -125,44 +137,62 @@ public final class SlowWorkerCheck {
 
   /** Call it in each tick in which the job's tasks run. */
   public void handleTick(Request request) {
-    remainingMoveTickCount = Math.max(0, remainingMoveTickCount - 1);
+    limitedTickCount = request.isLimited() ? MIN_PAUSE_TICKS : Math.max(0, limitedTickCount - 1);
     if (controls.isEmpty()) {
       if (!request.isLimited()) pauseTickCount = Math.max(MIN_PAUSE_TICKS, pauseTickCount - 1);
-      remainingPauseTickCount = Math.max(0, remainingPauseTickCount - 1);
-      if (remainingPauseTickCount == 0) startCheck(request);
+      idleTickCount = Math.min(MAX_PAUSE_TICKS, idleTickCount + 1);
+      if (idleTickCount >= MIN_PAUSE_TICKS) startCheck(request);
       return;
     }
-    checkTickCount++;
-    if (request.isLimited()) limitedTickCount++;
     long elapsedNanos = scheduler.getNanos() - roundStartNanos;
     long referenceNanos = computeReferenceNanos(elapsedNanos);
     if (referenceNanos > MAX_REFERENCE.toNanos()) {
       endCheck();
-    } else if (elapsedNanos
-        >= Math.max(MIN_ROUND_DURATION.toNanos(), MAX_FACTOR * referenceNanos)) {
+    } else if (elapsedNanos >= MAX_FACTOR * referenceNanos
+        && (elapsedNanos >= MIN_ROUND_DURATION.toNanos()
+            || completedRoundCount == ROUND_COUNT - 1)) {
       completeRound(request, elapsedNanos, referenceNanos);
     }
   }
 
-  /** A host delays a worker's answers to pings too, so those with the latest are the suspects. */
+  /**
+   * The suspects are the workers that the job waits for. The pause between checks spares a job with
+   * a hot key their cost, so it does not grow for a worker that reports pauses.
+   */
   private void startCheck(Request request) {
-    workers.listResponsive().stream()
-        .filter(worker -> isReturnDue(worker, request))
-        .forEach(returningWorkers::add);
+    boolean isDue = idleTickCount >= pauseTickCount;
+    if (isDue)
+      workers.listResponsive().stream()
+          .filter(worker -> isReturnDue(worker, request))
+          .forEach(returningWorkers::add);
+    if (!request.isDelayed() && returningWorkers.isEmpty()) return;
     List<WorkerSession> candidates =
         request.attemptWorkers().stream()
             .filter(WorkerSession::isPreferred)
-            .sorted(Comparator.comparingDouble(WorkerSession::getRoundTripNanos).reversed())
+            .sorted(Comparator.comparingDouble(WorkerSession::getRoundTripNanos))
             .toList();
-    int halfCount = candidates.size() / 2;
-    if (request.isLimited() && remainingMoveTickCount == 0) {
-      candidates.stream()
-          .limit(Math.min(halfCount, MAX_SUSPECT_COUNT))
-          .forEach(worker -> factorSumsBySuspect.put(worker, 0.0));
-    }
-    if (!factorSumsBySuspect.isEmpty() || !returningWorkers.isEmpty())
-      candidates.stream().skip(halfCount).limit(MAX_CONTROL_COUNT).forEach(controls::add);
-    if (controls.isEmpty()) returningWorkers.clear();
+    Map<WorkerSession, Double> waitShares = request.waitShares().get();
+    ToDoubleFunction<WorkerSession> shareFinder = worker -> waitShares.getOrDefault(worker, 0.0);
+    List<WorkerSession> suspects =
+        candidates.stream()
+            .filter(worker -> shareFinder.applyAsDouble(worker) >= MIN_SUSPECT_WAIT_SHARE)
+            .filter(worker -> (isDue && request.isLimited()) || worker.isOftenPaused())
+            .sorted(Comparator.comparingDouble(shareFinder).reversed())
+            .limit(Math.min(candidates.size() / 2, MAX_SUSPECT_COUNT))
+            .toList();
+    if (request.isDelayed()
+        && suspects.stream().mapToDouble(shareFinder).sum() >= MIN_MOVED_WAIT_SHARE
+        && countRemainingMarks() > 0)
+      suspects.forEach(worker -> factorSumsBySuspect.put(worker, 0.0));
+    if (factorSumsBySuspect.isEmpty() && returningWorkers.isEmpty()) return;
+    // A host delays the answers to pings too, so the middle of that order has typical machines.
+    List<WorkerSession> others =
+        candidates.stream().filter(worker -> !factorSumsBySuspect.containsKey(worker)).toList();
+    others.stream()
+        .skip(Math.max(0, (others.size() - MAX_CONTROL_COUNT) / 2))
+        .limit(MAX_CONTROL_COUNT)
+        .forEach(controls::add);
+    if (controls.isEmpty()) endCheck();
     else startRound(request);
   }
 
@@ -225,36 +255,53 @@ public final class SlowWorkerCheck {
       LOG.info("Worker {} is no longer slow", worker.getName());
     }
     // A job that has meanwhile caught up gains too little from a switch.
-    if (2 * limitedTickCount >= checkTickCount) markSuspects(request);
+    if (limitedTickCount > 0) markSuspects(request);
     endCheck();
     pauseTickCount = Math.min(MAX_PAUSE_TICKS, 2 * pauseTickCount);
   }
 
   private void markSuspects(Request request) {
-    List<Map.Entry<WorkerSession, Double>> entries =
-        new ArrayList<>(factorSumsBySuspect.entrySet());
-    entries.sort(Map.Entry.<WorkerSession, Double>comparingByValue().reversed());
-    for (Map.Entry<WorkerSession, Double> entry : entries) {
-      double factor = entry.getValue() / ROUND_COUNT;
-      if (factor < SLOW_FACTOR || !canSpareWorker(request, entry.getKey(), factor)) continue;
-      entry.getKey().setSlowTickCount(MARK_TICKS);
-      remainingMoveTickCount = PAUSE_AFTER_MOVE_TICKS;
+    Map<WorkerSession, Double> waitShares = request.waitShares().get();
+    ToDoubleFunction<WorkerSession> shareFinder = worker -> waitShares.getOrDefault(worker, 0.0);
+    List<WorkerSession> moved = new ArrayList<>();
+    for (WorkerSession worker :
+        factorSumsBySuspect.keySet().stream()
+            .sorted(Comparator.comparingDouble(shareFinder).reversed())
+            .toList()) {
+      moved.add(worker);
+      if (computeMeanFactor(worker) < SLOW_FACTOR || !canSpareWorkers(request, moved))
+        moved.removeLast();
+    }
+    if (moved.stream().mapToDouble(shareFinder).sum() < MIN_MOVED_WAIT_SHARE) return;
+    for (WorkerSession worker : moved) {
+      worker.setSlowTickCount(MARK_TICKS);
       LOG.warn(
-          "Worker {} is slow: it needs {} times as long as its peers to get the same processor time",
-          entry.getKey().getName(),
-          String.format(Locale.ROOT, "%.1f", factor));
+          "Worker {} is slow: it needs {} times as long as its peers to get the same processor time, and causes {}% of the job's waits",
+          worker.getName(),
+          String.format(Locale.ROOT, "%.1f", computeMeanFactor(worker)),
+          Math.round(100 * shareFinder.applyAsDouble(worker)));
     }
   }
 
-  private boolean canSpareWorker(Request request, WorkerSession worker, double factor) {
+  private double computeMeanFactor(WorkerSession suspect) {
+    return factorSumsBySuspect.getOrDefault(suspect, 0.0) / ROUND_COUNT;
+  }
+
+  private long countRemainingMarks() {
     List<WorkerSession> responsive = workers.listResponsive();
+    return Math.max(1, responsive.size() / WORKERS_PER_MARK)
+        - responsive.stream().filter(WorkerSession::isSlow).count();
+  }
+
+  /** Returns whether the job gains if the last of {@code moved} loses its tasks too. */
+  private boolean canSpareWorkers(Request request, List<WorkerSession> moved) {
     List<WorkerSession> others =
-        responsive.stream().filter(other -> other.isPreferred() && !other.equals(worker)).toList();
-    long markCount = responsive.stream().filter(WorkerSession::isSlow).count();
-    if (markCount >= Math.max(1, responsive.size() / WORKERS_PER_MARK)
-        || !request.capacityCheck().test(others)) return false;
+        workers.listResponsive().stream()
+            .filter(other -> other.isPreferred() && !moved.contains(other))
+            .toList();
+    if (moved.size() > countRemainingMarks() || !request.capacityCheck().test(others)) return false;
     double taskCount = (double) request.parallelism() / request.attemptWorkers().size();
-    return factor * taskCount
+    return computeMeanFactor(moved.getLast()) * taskCount
         >= MIN_GAIN_FACTOR * Math.ceilDiv(request.parallelism(), others.size());
   }
 
@@ -263,8 +310,6 @@ public final class SlowWorkerCheck {
     returningWorkers.clear();
     controls.clear();
     completedRoundCount = 0;
-    limitedTickCount = 0;
-    checkTickCount = 0;
-    remainingPauseTickCount = pauseTickCount;
+    idleTickCount = 0;
   }
 }

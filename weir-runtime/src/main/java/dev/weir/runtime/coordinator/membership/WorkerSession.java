@@ -35,6 +35,8 @@ public final class WorkerSession {
   /** A worker that uses this share of its processors is busy. */
   private static final double BUSY_SHARE = 0.5;
 
+  private static final double OFTEN_PAUSED_SHARE = 0.2;
+
   private final Connection connection;
   private final Report.WorkerHello hello;
   private final Consumer<Report> failureHandler;
@@ -58,6 +60,7 @@ public final class WorkerSession {
   /** How long each check whose probe the worker has failed keeps it impaired. */
   private final Map<Object, Integer> failedProbeTickCounts = new HashMap<>();
 
+  private final PauseHistory pauses = new PauseHistory();
   private int slowTickCount;
   private int heartbeatAgeTickCount;
   private long failedPreparationNanos = Long.MIN_VALUE;
@@ -67,7 +70,7 @@ public final class WorkerSession {
           Map.of(),
           false,
           new Report.Readiness(List.of(), List.of(), Map.of()),
-          0,
+          new Report.ProcessorTime(0, 0, 0),
           new ClusterStatus.WorkerUsage(0, 0, StateUsage.NONE),
           null,
           List.of());
@@ -108,6 +111,10 @@ public final class WorkerSession {
 
   public String getReadUrl() {
     return hello.readUrl();
+  }
+
+  public int getCoreCount() {
+    return hello.coreCount();
   }
 
   public long getHeapBytes() {
@@ -236,6 +243,7 @@ public final class WorkerSession {
 
   void recordHeartbeat(Report.Heartbeat newHeartbeat) {
     heartbeat = newHeartbeat;
+    pauses.recordInterval(newHeartbeat.processorTime());
     isDraining |= newHeartbeat.isDraining();
     heartbeatAgeTickCount = 0;
     isResponsive = true;
@@ -260,6 +268,7 @@ public final class WorkerSession {
     failedProbeTickCounts.replaceAll((_, tickCount) -> tickCount - 1);
     failedProbeTickCounts.values().removeIf(tickCount -> tickCount <= 0);
     slowTickCount = Math.max(0, slowTickCount - 1);
+    pauses.countTick();
     heartbeatAgeTickCount++;
     if (isLeaving()) leavingTickCount++;
     silentTickCount++;
@@ -331,9 +340,24 @@ public final class WorkerSession {
     slowTickCount = tickCount;
   }
 
+  /** Returns the share of the last seconds for which the worker's host has paused it. */
+  public double getPausedShare() {
+    return pauses.getPausedShare();
+  }
+
+  /** Returns whether that share suggests a slow machine. */
+  public boolean isOftenPaused() {
+    return getPausedShare() >= OFTEN_PAUSED_SHARE;
+  }
+
+  /** Returns whether the worker has hardly run in the last seconds, in several pauses. */
+  public boolean isStarved() {
+    return pauses.isStarved();
+  }
+
   /** Returns whether the worker's own load may delay a probe. */
   public boolean isBusy() {
-    return heartbeat.processorShare() >= BUSY_SHARE;
+    return heartbeat.processorTime().usedShare() >= BUSY_SHARE;
   }
 
   public ClusterStatus.WorkerStatus describeStatus(int taskCount) {

@@ -43,7 +43,7 @@ final class CapacityEstimate {
       return new Sample(
           jobThreadCount / coreCount,
           threadCount / coreCount,
-          worker.getHeartbeat().processorShare(),
+          worker.getHeartbeat().processorTime().usedShare(),
           busiestTaskLoad);
     }
 
