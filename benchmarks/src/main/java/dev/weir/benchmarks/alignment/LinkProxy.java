@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -13,14 +14,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Forwards ports of {@link #HOST} to the same ports of 127.0.0.1, with a delay or a rate limit. */
 public final class LinkProxy implements AutoCloseable {
   public static final String HOST = "127.0.0.2";
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final Pattern HTTP_REQUEST_START = Pattern.compile("(GET|PUT|POST|DELETE|HEAD) /");
 
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final LongAdder forwardedBytes = new LongAdder();
+  private final LongAdder readRequestCount = new LongAdder();
+  private volatile int requestCostBytes;
   private volatile long delayNanos;
   private volatile double nanosPerByte;
   private volatile LimitSelector limitSelector = (_, _) -> List.of();
@@ -48,8 +53,18 @@ public final class LinkProxy implements AutoCloseable {
   }
 
   /** Returns the bytes of both directions. */
-  long getForwardedByteCount() {
+  public long getForwardedByteCount() {
     return forwardedBytes.sum();
+  }
+
+  /** Counts only after {@link #setRequestCost}. */
+  public long getReadRequestCount() {
+    return readRequestCount.sum();
+  }
+
+  /** Charges the limits of a connection {@code byteCount} more for each plain HTTP request. */
+  public void setRequestCost(int byteCount) {
+    requestCostBytes = byteCount;
   }
 
   /** Delays each direction. */
@@ -100,9 +115,8 @@ public final class LinkProxy implements AutoCloseable {
         byte[] segment = Arrays.copyOf(buffer, length);
         if (isFirstSegment) firstBytesHandler.accept(segment);
         isFirstSegment = false;
-        long waitNanos = 0;
-        for (RateLimit limit : limits) waitNanos = Math.max(waitNanos, limit.reserveBytes(length));
-        TimeUnit.NANOSECONDS.sleep(waitNanos);
+        if (requestCostBytes > 0) chargeRequest(segment, limits);
+        awaitTransfer(length, limits);
         forwardedBytes.add(length);
         long dueNanos = System.nanoTime() + delayNanos;
         var _ =
@@ -116,5 +130,21 @@ public final class LinkProxy implements AutoCloseable {
     } catch (IOException | InterruptedException _) {
       // Closing the target passes the failure on.
     }
+  }
+
+  /** The cost is paid in segments, so that all connections get equal shares. */
+  private void chargeRequest(byte[] segment, List<RateLimit> limits) throws InterruptedException {
+    String start = new String(segment, 0, Math.min(segment.length, 8), StandardCharsets.US_ASCII);
+    if (!HTTP_REQUEST_START.matcher(start).lookingAt()) return;
+    if (start.startsWith("GET")) readRequestCount.increment();
+    for (int byteCount = requestCostBytes; byteCount > 0; byteCount -= BUFFER_BYTES)
+      awaitTransfer(Math.min(byteCount, BUFFER_BYTES), limits);
+  }
+
+  private static void awaitTransfer(int byteCount, List<RateLimit> limits)
+      throws InterruptedException {
+    long waitNanos = 0;
+    for (RateLimit limit : limits) waitNanos = Math.max(waitNanos, limit.reserveBytes(byteCount));
+    TimeUnit.NANOSECONDS.sleep(waitNanos);
   }
 }

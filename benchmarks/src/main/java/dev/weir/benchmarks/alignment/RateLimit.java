@@ -5,11 +5,15 @@ public final class RateLimit {
   /** The credit of an idle link, which compensates for sleeps that end late. */
   private static final long BURST_NANOS = 1_000_000;
 
-  private final double nanosPerByte;
+  private double nanosPerByte;
   private long busyUntilNanos = System.nanoTime();
   private long busyNanos;
 
   public RateLimit(double bytesPerSecond) {
+    nanosPerByte = 1e9 / bytesPerSecond;
+  }
+
+  public synchronized void setRate(double bytesPerSecond) {
     nanosPerByte = 1e9 / bytesPerSecond;
   }
 

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       FailureBenchmark.class,
       HeadroomBenchmark.class,
       StormBenchmark.class,
+      SmallStoreBenchmark.class,
       SoakBenchmark.class,
       SinkOutageBenchmark.class,
       ZoneBenchmark.class,

@@ -176,13 +176,14 @@ final class Testbed implements AutoCloseable {
   }
 
   /** Adds {@code latency} to each request that a later process sends to MinIO. */
-  void delayMinio(Duration latency) throws IOException {
+  LinkProxy delayMinio(Duration latency) throws IOException {
     int port = URI.create(Objects.requireNonNull(environment.get("AWS_ENDPOINT_URL"))).getPort();
     LinkProxy proxy = new LinkProxy();
     addResource(proxy);
     proxy.setDelay(latency.dividedBy(2));
     proxy.forwardPort(port);
     environment.put("AWS_ENDPOINT_URL", "http://%s:%d".formatted(LinkProxy.HOST, port));
+    return proxy;
   }
 
   /** Starts PostgreSQL, and gives its password to all later commands. */
