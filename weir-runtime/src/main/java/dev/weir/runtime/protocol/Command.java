@@ -204,7 +204,8 @@ public sealed interface Command {
     String requestId();
   }
 
-  record CheckTables(String requestId, String jobId, TableCheck check) implements StoreCommand {}
+  record CheckTables(String requestId, String jobId, List<TableCheck> checks)
+      implements StoreCommand {}
 
   /** Copies a job's jar to {@code target}, and takes the fingerprints of its positions. */
   record PrepareBackup(

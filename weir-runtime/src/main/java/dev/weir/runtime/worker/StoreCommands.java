@@ -1,6 +1,7 @@
 package dev.weir.runtime.worker;
 
 import dev.weir.runtime.checkpoint.JobRecord;
+import dev.weir.runtime.collection.TableCheck;
 import dev.weir.runtime.concurrent.OutageException;
 import dev.weir.runtime.concurrent.RetryingObjectStore;
 import dev.weir.runtime.platform.Scheduler;
@@ -38,10 +39,11 @@ record StoreCommands(WorkerContext context) {
     Scheduler scheduler = context.platform().scheduler();
     ObjectStore objects = new RetryingObjectStore(context.platform().objects(), scheduler);
     return switch (command) {
-      case Command.CheckTables(var requestId, var jobId, var check) ->
+      case Command.CheckTables(var requestId, var jobId, var checks) ->
           new Report.TablesChecked(
               requestId,
-              check.runCheck(
+              TableCheck.runChecks(
+                  checks,
                   objects.withPrefix(JobRecord.getPrefix(jobId)),
                   scheduler.getReadAheadExecutor()));
       case Command.CopyTables(var requestId, var copy) ->

@@ -91,6 +91,12 @@ public record SnapshotRoot(
       throws IOException {
     byte[] bytes =
         byteCount == 0 ? objects.getObject(name) : objects.getRange(name, offset, byteCount);
+    return parseRoot(objects, name, offset, bytes);
+  }
+
+  /** Like {@link #loadRoot}, for the {@code bytes} at {@code offset} of the object {@code name}. */
+  public static SnapshotRoot parseRoot(ObjectStore objects, String name, int offset, byte[] bytes)
+      throws IOException {
     int length = bytes.length - Integer.BYTES;
     if (length < Integer.BYTES) {
       throw new CorruptObjectException(name, "it has only %d bytes".formatted(bytes.length));

@@ -1,5 +1,7 @@
 package dev.weir.state.store;
 
+import static dev.weir.state.table.TableGroup.MAX_UNUSED_BYTES;
+
 import dev.weir.state.snapshot.SharedResources;
 import dev.weir.state.store.ReadAhead.SizedRead;
 import dev.weir.state.table.Run;
@@ -19,9 +21,6 @@ import java.util.function.BooleanSupplier;
  * in parallel. Only a table that is large, or mostly of other key groups, is read in parts.
  */
 final class TreeLoader {
-  /** A request costs as much as this many bytes that are read and not needed. */
-  private static final int MAX_UNUSED_BYTES = 128 << 10;
-
   /** A read of local or downloaded bytes, which stays in the processor's cache. */
   private static final int LOCAL_CHUNK_BYTES = 256 << 10;
 

@@ -235,6 +235,12 @@ public final class TableReader {
     }
   }
 
+  /** Reads {@code group} from the snapshot store with one request, and checks every checksum. */
+  public void verifyRemoteGroup(TableGroup group) throws IOException {
+    TableReader reader = downloadRange(group.range(), List.of());
+    for (Table table : group.tables()) reader.verifyRemoteTable(table);
+  }
+
   private void verifyInRanges(Table table) throws IOException {
     TableIndex index = readRemoteIndex(table);
     for (int startBlock = 0; startBlock < index.getBlockCount(); ) {

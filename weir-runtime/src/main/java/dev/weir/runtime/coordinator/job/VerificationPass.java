@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +33,9 @@ import java.util.stream.Stream;
  * does not cover. Runs once, in the leader's event loop.
  */
 final class VerificationPass {
+  /** Bounds the duration of a request, and the roots in a worker's heap. */
+  private static final int MAX_CHECKS_PER_REQUEST = 8;
+
   /**
    * The outcome of a pass.
    *
@@ -96,52 +100,65 @@ final class VerificationPass {
                     .thenApply(_ -> createResult(comparison.manifestMillis())));
   }
 
+  /** Snapshots whose roots are in one bundle share their earlier bundles too. */
   private CompletableFuture<Void> readTables(int rereadIndex, boolean listsSkippedObjects) {
+    Map<String, List<TableCheck>> checksByRootObject = new LinkedHashMap<>();
+    for (StateHandle handle : manifest.streamHandles().toList()) {
+      if (handle.rootObject() == null) continue;
+      TableSelection selection = previous.selectTables(handle.keyGroups(), rereadIndex);
+      checksByRootObject
+          .computeIfAbsent(handle.rootObject(), _ -> new ArrayList<>())
+          .add(new TableCheck(handle, selection, /* partIndex= */ 0, listsSkippedObjects));
+    }
     return awaitAll(
-        manifest
-            .streamHandles()
-            .filter(handle -> handle.rootObject() != null)
-            .map(
-                handle ->
-                    new TableCheck(
-                        handle,
-                        previous.selectTables(handle.keyGroups(), rereadIndex),
-                        /* partIndex= */ 0,
-                        listsSkippedObjects))
+        checksByRootObject.values().stream()
+            .flatMap(
+                checks -> checks.stream().gather(Gatherers.windowFixed(MAX_CHECKS_PER_REQUEST)))
             .map(this::checkAllParts));
   }
 
   private CompletableFuture<Void> readSuspects(Map.Entry<StateHandle, Set<String>> suspects) {
     TableSelection selection = new TableSelection(manifestObject, suspects.getValue(), -1);
     return checkAllParts(
-        new TableCheck(suspects.getKey(), selection, 0, /* listsSkippedObjects= */ false));
+        List.of(new TableCheck(suspects.getKey(), selection, 0, /* listsSkippedObjects= */ false)));
   }
 
-  private CompletableFuture<Void> checkAllParts(TableCheck first) {
-    return checkPart(first)
+  private CompletableFuture<Void> checkAllParts(List<TableCheck> firstParts) {
+    return checkParts(firstParts)
         .thenCompose(
-            result -> {
-              if (first.listsSkippedObjects())
-                skippedSizes.put(first.handle(), result.skippedSizes());
-              excludeObjects(first.handle(), result.reservedNames());
-              return awaitAll(
-                  IntStream.range(1, result.partCount())
-                      .mapToObj(index -> checkPart(first.forPart(index))));
-            });
+            results ->
+                awaitAll(
+                    IntStream.range(0, results.size())
+                        .mapToObj(
+                            index -> checkLaterParts(firstParts.get(index), results.get(index)))));
   }
 
-  private CompletableFuture<TableCheck.Result> checkPart(TableCheck check) {
+  private CompletableFuture<Void> checkLaterParts(
+      TableCheck first, TableCheck.SnapshotResult result) {
+    if (first.listsSkippedObjects()) skippedSizes.put(first.handle(), result.skippedSizes());
+    excludeObjects(first.handle(), result.reservedNames());
+    return awaitAll(
+        IntStream.range(1, result.partCount())
+            .mapToObj(index -> checkParts(List.of(first.forPart(index)))));
+  }
+
+  private CompletableFuture<List<TableCheck.SnapshotResult>> checkParts(List<TableCheck> checks) {
     String jobId = job.getRecord().id();
     return requests
-        .sendRequest(id -> new Command.CheckTables(id, jobId, check), Report.TablesChecked.class)
+        .sendRequest(id -> new Command.CheckTables(id, jobId, checks), Report.TablesChecked.class)
         .thenApply(
             report -> {
-              isRootLost |= report.result().partCount() == 0;
-              readByteCount += report.result().readByteCount();
-              losses.putAll(report.result().losses());
-              excludeObjects(check.handle(), report.result().losses().keySet());
-              return report.result();
+              for (int index = 0; index < checks.size(); index++)
+                recordResult(checks.get(index), report.result().snapshots().get(index));
+              return report.result().snapshots();
             });
+  }
+
+  private void recordResult(TableCheck check, TableCheck.SnapshotResult result) {
+    isRootLost |= result.partCount() == 0;
+    readByteCount += result.readByteCount();
+    losses.putAll(result.losses());
+    excludeObjects(check.handle(), result.losses().keySet());
   }
 
   private void excludeObjects(StateHandle handle, Collection<String> names) {
