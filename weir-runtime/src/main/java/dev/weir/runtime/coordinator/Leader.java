@@ -29,7 +29,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,7 +187,7 @@ final class Leader {
               detectPause();
               context.workers().handleTick();
               jobs.listJobs().forEach(JobController::handleTick);
-              context.storeRequests().handleTick();
+              context.storeRequests().handleTick(listActiveJobIds());
               jobs.getReads().handleTick();
               storeCheck.handleTick();
               processHistory.handleTick();
@@ -362,9 +364,31 @@ final class Leader {
     return jobs.listJobs().stream().flatMap(job -> job.listPreparations().stream()).toList();
   }
 
+  private Set<String> listActiveJobIds() {
+    return jobs.listJobs().stream()
+        .map(job -> job.getContext().getRecord())
+        .filter(record -> record.goal().state().isActive())
+        .map(JobRecord::id)
+        .collect(Collectors.toSet());
+  }
+
+  private void recordUpload(JobController job, Report.Acknowledged acknowledgement) {
+    context
+        .storeRequests()
+        .recordUpload(
+            new StoreRequests.Upload(
+                acknowledgement.attempt().jobId(),
+                acknowledgement.checkpoint(),
+                job.getAttempt().map(attempt -> attempt.getWorkers().size()).orElse(0),
+                job.getContext().getConfiguration().settings().checkpointIntervalMillis(),
+                acknowledgement.timings().uploadMillis()));
+  }
+
   private void handleAttemptReport(WorkerSession worker, Report.AttemptReport report) {
     for (JobController job : jobs.listJobs()) {
       if (job.hasAttempt(report.attempt())) {
+        if (report instanceof Report.Acknowledged acknowledgement)
+          recordUpload(job, acknowledgement);
         job.handleReport(worker, report);
         return;
       }

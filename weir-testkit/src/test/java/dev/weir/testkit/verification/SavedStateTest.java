@@ -207,7 +207,7 @@ final class SavedStateTest {
     runScript(
         DISK_BYTES,
         _ -> {
-          rescaleJob(16);
+          rescaleJob(128); // A request checks up to 8 snapshots.
           List<Integer> runningCounts = observeRunningChecks();
           run.cluster.getService("objects").setReadDelay("worker0", Duration.ofSeconds(1));
           List<CompletableFuture<Long>> requests =
@@ -224,7 +224,7 @@ final class SavedStateTest {
   }
 
   @Test
-  void largeClusterVerifiesAtMost24PartsBesideRunningJob() {
+  void largeClusterBeginsWithFourChecksBesideRunningJob() {
     runScript(
         new CountingCluster(new ClusterSettings(1, 10, 1, 16 << 20, DISK_BYTES, 256 << 10)),
         _ -> {
@@ -233,8 +233,8 @@ final class SavedStateTest {
 
           run.sendRequest(control -> control.createSavepoint(JOB_NAME));
 
-          assertThat(runningCounts).hasSizeGreaterThanOrEqualTo(64);
-          assertThat(Collections.max(runningCounts)).isEqualTo(24);
+          assertThat(runningCounts).hasSizeGreaterThanOrEqualTo(10);
+          assertThat(Collections.max(runningCounts)).isEqualTo(4);
         });
   }
 
@@ -262,7 +262,7 @@ final class SavedStateTest {
 
   /** The checkpoint timeout is 10 minutes. Several short reads exceed it, or one long read. */
   @ParameterizedTest
-  @CsvSource({"16, 2", "1, 12"})
+  @CsvSource({"128, 2", "1, 12"})
   void stopContinuesBeyondTheCheckpointTimeoutDuringVerification(
       int parallelism, int readDelayMinutes) {
     runScript(

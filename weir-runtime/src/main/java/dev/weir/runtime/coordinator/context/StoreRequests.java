@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -24,17 +25,12 @@ import java.util.function.Function;
  * Runs in the leader's event loop.
  *
  * <p>A request moves to another worker if its worker is lost, fails it or is slow, and the first
- * result counts. The {@link Group} with the fewest running requests is served first.
+ * result counts. The {@link Group} with the fewest running requests is served first. Unless a
+ * paused job waits for it, a group stays within the {@link StoreWindow}.
  */
 public final class StoreRequests {
   /** Bounds the heap and the bandwidth that all jobs' requests take on a worker. */
   private static final int MAX_REQUESTS_PER_WORKER = 4;
-
-  /**
-   * Each check has up to 32 reads in flight, and a running job's uploads queue behind all of them
-   * (journal/savepoint-verification.md).
-   */
-  private static final int MAX_CHECKS_BESIDE_JOB = 24;
 
   private static final int MAX_FAILURE_COUNT = 2;
 
@@ -47,23 +43,30 @@ public final class StoreRequests {
   /** How many requests of a group run at once, and after which time one is repeated elsewhere. */
   public enum Priority {
     /** A paused job waits. */
-    URGENT(MAX_REQUESTS_PER_WORKER, Integer.MAX_VALUE, Duration.ofSeconds(2)),
+    URGENT(MAX_REQUESTS_PER_WORKER, 0, Duration.ofSeconds(2)),
     /** An operator waits. */
-    FOREGROUND(MAX_REQUESTS_PER_WORKER, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(2)),
+    FOREGROUND(MAX_REQUESTS_PER_WORKER, 1, Duration.ofSeconds(2)),
     /** Long requests that write, so a repetition leaves garbage. */
-    BULK(1, Integer.MAX_VALUE, Duration.ofSeconds(15)),
-    BACKGROUND(1.0 / 8, MAX_CHECKS_BESIDE_JOB, Duration.ofSeconds(10));
+    BULK(1, 4, Duration.ofSeconds(15)),
+    BACKGROUND(1.0 / 8, 1, Duration.ofSeconds(10));
 
     private final double requestsPerWorker;
-    private final int maxRequestCount;
+
+    /** A request's part of the window. Each unit is about 4 MiB in flight. */
+    private final int weight;
+
     private final int firstHedgeTicks;
 
-    Priority(double requestsPerWorker, int maxRequestCount, Duration firstHedgeDelay) {
-      this.maxRequestCount = maxRequestCount;
+    Priority(double requestsPerWorker, int weight, Duration firstHedgeDelay) {
+      this.weight = weight;
       this.requestsPerWorker = requestsPerWorker;
       firstHedgeTicks = Timeouts.countTicks(firstHedgeDelay);
     }
   }
+
+  /** One of the {@code workerCount} uploads of a checkpoint, which took {@code millis}. */
+  public record Upload(
+      String jobId, long checkpoint, int workerCount, long intervalMillis, long millis) {}
 
   private static final class Request {
     final Group group;
@@ -130,6 +133,7 @@ public final class StoreRequests {
   private final List<Group> waitingGroups = new ArrayList<>();
   private final Map<String, Request> runningRequests = new LinkedHashMap<>();
   private final Map<WorkerSession, Integer> runningCounts = new LinkedHashMap<>();
+  private final StoreWindow window = new StoreWindow();
   private long requestCount;
   private long tickCount;
   private int shortageTickCount;
@@ -179,8 +183,20 @@ public final class StoreRequests {
     }
   }
 
-  public void handleTick() {
+  public void recordUpload(Upload upload) {
+    window.recordUpload(
+        upload,
+        runningRequests.values().stream()
+            .map(request -> request.group)
+            .filter(group -> group.runningCount > StoreWindow.MIN_SIZE)
+            .mapToInt(group -> group.runningCount * group.priority.weight)
+            .max()
+            .orElse(0));
+  }
+
+  public void handleTick(Set<String> activeJobIds) {
     tickCount++;
+    window.retainJobs(activeJobIds);
     boolean isShort = !waitingGroups.isEmpty() && workers.listResponsive().isEmpty();
     shortageTickCount = isShort ? shortageTickCount + 1 : 0;
     if (shortageTickCount > MAX_SHORTAGE_TICKS) {
@@ -191,9 +207,12 @@ public final class StoreRequests {
     }
     sendQueuedRequests();
     for (Request request : List.copyOf(runningRequests.values())) {
+      Group group = request.group;
+      // On a saturated store all requests are slow, and each repetition makes them slower.
       if (!request.result.isDone()
           && tickCount >= request.hedgeTick
-          && request.group.queue.isEmpty())
+          && group.queue.isEmpty()
+          && (group.runningCount <= StoreWindow.MIN_SIZE || fitsIntoWindow(group)))
         selectWorker(request, workers.listResponsive())
             .ifPresent(worker -> sendToWorker(request, worker));
     }
@@ -214,12 +233,7 @@ public final class StoreRequests {
     while (true) {
       Optional<Group> next =
           waitingGroups.stream()
-              .filter(
-                  group ->
-                      group.runningCount
-                          < Math.min(
-                              group.priority.maxRequestCount,
-                              group.priority.requestsPerWorker * candidates.size()))
+              .filter(group -> hasRoom(group, candidates.size()))
               .min(Comparator.comparingInt(group -> group.runningCount));
       if (next.isEmpty()) return;
       Group group = next.get();
@@ -232,6 +246,16 @@ public final class StoreRequests {
       waitingGroups.remove(group);
       if (!group.queue.isEmpty()) waitingGroups.add(group);
     }
+  }
+
+  private boolean hasRoom(Group group, int workerCount) {
+    if (group.runningCount >= group.priority.requestsPerWorker * workerCount) return false;
+    return group.runningCount < (window.hasRunningJob() ? StoreWindow.MIN_SIZE : workerCount)
+        || fitsIntoWindow(group);
+  }
+
+  private boolean fitsIntoWindow(Group group) {
+    return (group.runningCount + 1) * group.priority.weight <= window.getSize();
   }
 
   private Optional<WorkerSession> selectWorker(Request request, List<WorkerSession> candidates) {
