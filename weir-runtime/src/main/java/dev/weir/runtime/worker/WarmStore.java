@@ -1,11 +1,13 @@
 package dev.weir.runtime.worker;
 
+import dev.weir.runtime.platform.Scheduler;
 import dev.weir.state.DetachedRows;
 import dev.weir.state.KeyedStore;
 import dev.weir.state.StateBackend;
 import dev.weir.state.StoreSpec;
 import dev.weir.state.WarmedTables;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,9 +22,20 @@ import org.slf4j.LoggerFactory;
 final class WarmStore {
   private static final Logger LOG = LoggerFactory.getLogger(WarmStore.class);
 
+  /** The small tables of history, which mostly share the requests for the rows. */
+  private static final long MIN_HISTORY_BYTES = 256 << 10;
+
   /** The newest history that is downloaded in advance. The rest follows in the background. */
   private static final long MAX_HISTORY_BYTES = 32 << 20;
 
+  /**
+   * If the first download takes longer, other moves share the store, and the history shrinks in
+   * proportion. All of it then takes about a second, however many tasks move
+   * (journal/store-load.md).
+   */
+  private static final long FAST_DOWNLOAD_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Scheduler scheduler;
   private final Executor executor;
 
   /** It never completes exceptionally. */
@@ -31,14 +44,17 @@ final class WarmStore {
   private @Nullable WarmedTables tables;
   private boolean isClosed;
 
-  /** Creates an empty store. {@code executor} runs its blocking calls. */
-  WarmStore(Executor executor) {
-    this.executor = executor;
+  /** 0 until the first download has ended. */
+  private volatile long historyBytes;
+
+  WarmStore(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    executor = scheduler.getBlockingExecutor();
   }
 
   /** Takes the rows of {@code store} when its task closes it. */
-  WarmStore(Executor executor, KeyedStore store) {
-    this(executor);
+  WarmStore(Scheduler scheduler, KeyedStore store) {
+    this(scheduler);
     rows = store.retainRows();
   }
 
@@ -55,7 +71,8 @@ final class WarmStore {
   private Optional<DetachedRows> loadRows(
       StateBackend backend, StoreSpec spec, Optional<DetachedRows> previous) {
     try {
-      replaceTables(backend.warmTables(spec, MAX_HISTORY_BYTES));
+      if (historyBytes == 0) historyBytes = measureHistoryBytes(backend, spec);
+      replaceTables(backend.warmTables(spec, historyBytes));
     } catch (IOException | RuntimeException failure) {
       // A later checkpoint may have made a table garbage.
       LOG.debug("Cannot download the tables of {} in advance", spec.taskName(), failure);
@@ -69,6 +86,14 @@ final class WarmStore {
       return Optional.empty();
     }
     return loaded.resultNow();
+  }
+
+  /** Downloads the tables of the rows, and returns the history that the store has capacity for. */
+  private long measureHistoryBytes(StateBackend backend, StoreSpec spec) throws IOException {
+    long startNanos = scheduler.getNanos();
+    replaceTables(backend.warmTables(spec, MIN_HISTORY_BYTES));
+    long nanos = Math.max(FAST_DOWNLOAD_NANOS, scheduler.getNanos() - startNanos);
+    return Math.max(MIN_HISTORY_BYTES, MAX_HISTORY_BYTES * FAST_DOWNLOAD_NANOS / nanos);
   }
 
   private synchronized void replaceTables(@Nullable WarmedTables newTables) {

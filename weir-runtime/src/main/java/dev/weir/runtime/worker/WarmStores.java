@@ -83,7 +83,7 @@ final class WarmStores {
         (key, spec) ->
             steps.add(
                 storesByKey
-                    .computeIfAbsent(key, _ -> new WarmStore(executor))
+                    .computeIfAbsent(key, _ -> new WarmStore(context.platform().scheduler()))
                     .loadSnapshot(context.stateBackend(), spec)));
     Command.Probe probe = command.probe();
     if (probe != null) steps.add(CompletableFuture.runAsync(() -> probeServers(probe), executor));
@@ -138,7 +138,8 @@ final class WarmStores {
     nextCommand = null;
     stores.forEach(
         (key, store) -> {
-          WarmStore previous = storesByKey.put(key, new WarmStore(executor, store));
+          WarmStore previous =
+              storesByKey.put(key, new WarmStore(context.platform().scheduler(), store));
           if (previous != null) previous.close();
         });
   }

@@ -8,6 +8,7 @@ import dev.weir.state.table.DiskCache;
 import dev.weir.state.table.LargeValueLimit;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.Table;
+import dev.weir.state.table.TableGroup;
 import dev.weir.state.table.TableReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Copies the tables of a task that is about to move to this worker into the disk cache. */
 public final class CacheWarmer {
+  /** The job's uploads queue behind the reads of all tasks that move (journal/store-load.md). */
+  private static final int MAX_RUNNING_READS = 2;
+
   private CacheWarmer() {}
 
   /** See {@link dev.weir.state.StateBackend#warmTables}. */
@@ -52,8 +56,8 @@ public final class CacheWarmer {
             .toList();
     long historyBytes = 0;
     for (Table table : RunSet.listTables(history).reversed()) {
+      if (historyBytes + table.getByteCount() > maxHistoryBytes) continue;
       historyBytes += table.getByteCount();
-      if (historyBytes > maxHistoryBytes) break;
       tables.add(table);
     }
     return tables;
@@ -71,31 +75,36 @@ public final class CacheWarmer {
             spec.objects(), files, resources.tableCache(), TableReader.LookupListener.NONE);
     List<Table> missingTables = tables.stream().filter(reader::canDownloadTable).toList();
     List<ReadAhead.SizedRead<Boolean>> downloads = new ArrayList<>();
-    for (Table table : missingTables) {
+    int limitBytes = resources.tableSizes().tableBytes();
+    for (TableGroup group : TableGroup.groupTables(missingTables)) {
       downloads.add(
           new ReadAhead.SizedRead<>(
-              table.getByteCount(), () -> downloadTable(table, reader, files)));
+              Math.max(group.range().length(), limitBytes / MAX_RUNNING_READS),
+              () -> downloadGroup(group, reader, files)));
     }
-    var results =
-        new ReadAhead<>(
-            downloads, resources.tableSizes().tableBytes(), resources.restoreExecutor());
+    var results = new ReadAhead<>(downloads, limitBytes, resources.restoreExecutor());
     for (int index = 0; index < downloads.size(); index++) {
       boolean isDiskUsable = results.takeResult();
       if (!isDiskUsable) return;
     }
   }
 
-  /** Returns false if the disk is unusable. Another store may have the table by its turn. */
-  private static boolean downloadTable(Table table, TableReader reader, DiskCache.JobFiles files)
-      throws IOException {
-    int length = table.getByteCount();
+  /** Returns false if the disk is unusable. Another store may have the tables by their turn. */
+  private static boolean downloadGroup(
+      TableGroup group, TableReader reader, DiskCache.JobFiles files) throws IOException {
     AtomicBoolean isDiskUsable = new AtomicBoolean(true);
     LargeValueLimit.DOWNLOADS.runAction(
-        length,
+        group.range().length(),
         () -> {
-          if (reader.canDownloadTable(table))
-            isDiskUsable.set(
-                files.writeFile(table.getName(), reader.readRemoteRange(table, 0, length), length));
+          if (group.tables().stream().noneMatch(reader::canDownloadTable)) return;
+          TableReader copy = reader.downloadRange(group.range(), List.of());
+          for (Table table : group.tables()) {
+            int length = table.getByteCount();
+            if (reader.canDownloadTable(table)
+                && !files.writeFile(
+                    table.getName(), copy.readRemoteRange(table, 0, length), length))
+              isDiskUsable.set(false);
+          }
         });
     return isDiskUsable.get();
   }
