@@ -24,6 +24,7 @@ final class TestStores implements AutoCloseable {
   private List<StateHandle> savedHandles = List.of();
   private long checkpoint;
   StoredSchemas schemas = StoredSchemas.NONE;
+  KeyGroupRange keyGroups = KeyGroups.getRange(0, 1);
 
   TestStores(Path cacheDirectory, long memoryBudgetBytes, long diskBudgetBytes) {
     StateSettings settings = new StateSettings(cacheDirectory, memoryBudgetBytes, diskBudgetBytes);
@@ -38,14 +39,13 @@ final class TestStores implements AutoCloseable {
   KeyedStore restoreStore(@Nullable DetachedRows rows) throws IOException {
     stores.forEach(KeyedStore::close);
     checkpoint++;
-    KeyGroupRange range = KeyGroups.getRange(0, 1);
     stores.add(
         backend.openStore(
             new StoreSpec(
                 "job",
                 objects,
                 "task",
-                range,
+                keyGroups,
                 new ObjectNames.Namer(stores.size() + 1, "nonce"),
                 checkpoint + 1,
                 savedHandles,
@@ -67,7 +67,7 @@ final class TestStores implements AutoCloseable {
         "job",
         objects,
         "sample",
-        KeyGroups.getRange(0, 1),
+        keyGroups,
         new ObjectNames.Namer(stores.size(), "nonce"),
         checkpoint + 1,
         savedHandles);

@@ -70,4 +70,11 @@ final class CompactionBudget {
   boolean hasTurn(int tasksPerTurn) {
     return checkpoint % Math.ceilDiv(taskCount, tasksPerTurn) == taskIndex / tasksPerTurn;
   }
+
+  /**
+   * Returns whether this checkpoint is the store's turn, if it has one in {@code checkpointCount}.
+   */
+  boolean hasPeriodicTurn(int checkpointCount) {
+    return (checkpoint + taskIndex) % checkpointCount == 0;
+  }
 }

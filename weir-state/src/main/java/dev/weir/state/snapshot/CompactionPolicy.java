@@ -1,5 +1,7 @@
 package dev.weir.state.snapshot;
 
+import dev.weir.state.KeyGroupRange;
+import dev.weir.state.KeyGroups;
 import dev.weir.state.table.Run;
 import dev.weir.state.table.TableSizes;
 import java.util.ArrayList;
@@ -10,7 +12,7 @@ import java.util.TreeMap;
 
 /** Chooses the runs of one tree to merge. All lists are newest first; empty means no merge. */
 final class CompactionPolicy {
-  private static final int MIN_MERGED_RUN_COUNT = 4;
+  static final int MIN_MERGED_RUN_COUNT = 4;
 
   /** Only a restore reads the runs of a tree that is all in memory, so it may have more. */
   private static final int MIN_RESIDENT_RUN_COUNT = 8;
@@ -33,6 +35,15 @@ final class CompactionPolicy {
    * too.
    */
   private static final double MAX_CURRENT_ENTRIES_PER_ROW = 2.75;
+
+  /** The restore of a smaller tree costs the store far more in requests than in bytes. */
+  private static final int MAX_SMALL_TREE_BYTES = 1 << 20;
+
+  /** Writing this much again costs the store less than one request. */
+  private static final int MAX_SMALL_MERGE_BYTES = 96 << 10;
+
+  /** With this many tasks, all of their restores together need only a few hundred requests. */
+  private static final int MAX_PARALLELISM_WITHOUT_SMALL_MERGES = 16;
 
   private static final int MAX_RUN_COUNT = 16;
   private static final int PACKED_RUN_COUNT = 16;
@@ -75,6 +86,28 @@ final class CompactionPolicy {
     if (candidates.getFirst().getTreeId() != Run.KEY_TREE)
       count = Math.min(count, MAX_OVERLAPPING_RUN_COUNT);
     return count < MIN_MERGED_RUN_COUNT ? List.of() : candidates.subList(0, count);
+  }
+
+  /**
+   * Merges the newest runs of a small tree early, because a task that moves needs a request for
+   * each run (journal/store-load.md). As in {@link #selectTieredRuns}, an older run joins only once
+   * the newer ones have twice its size.
+   */
+  static List<Run> selectSmallRuns(List<Run> runs, Set<Run> busyRuns, KeyGroupRange keyGroups) {
+    if (keyGroups.getGroupCount() * MAX_PARALLELISM_WITHOUT_SMALL_MERGES >= KeyGroups.COUNT
+        || runs.stream().mapToLong(Run::getObjectBytes).sum() > MAX_SMALL_TREE_BYTES)
+      return List.of();
+    int count = 0;
+    long newerBytes = 0;
+    for (int index = 0; index < runs.size(); index++) {
+      Run run = runs.get(index);
+      if (run.isDense() || busyRuns.contains(run)) break;
+      long bytes = run.getObjectBytes();
+      if (newerBytes + bytes > MAX_SMALL_MERGE_BYTES) break;
+      if (newerBytes >= 2 * bytes) count = index + 1;
+      newerBytes += bytes;
+    }
+    return count < MIN_MERGED_RUN_COUNT ? List.of() : runs.subList(0, count);
   }
 
   /**

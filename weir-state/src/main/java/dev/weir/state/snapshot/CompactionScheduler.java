@@ -89,7 +89,8 @@ final class CompactionScheduler {
   }
 
   /** Adds the compactions that {@code runs} need. An inline run is not readable yet. */
-  void planCompactions(RunSet runs, FrozenState state, List<Run> rewrittenRuns) {
+  void planCompactions(
+      RunSet runs, FrozenState state, List<Run> rewrittenRuns, CompactionBudget budget) {
     Set<Run> busyRuns = new HashSet<>(rewrittenRuns);
     runs.getAllRuns().stream().filter(Run::isInline).forEach(busyRuns::add);
     compactions.forEach(compaction -> busyRuns.addAll(compaction.getInputs()));
@@ -103,10 +104,13 @@ final class CompactionScheduler {
     for (int treeId : runs.getTreeIds()) {
       List<Run> treeRuns = runs.getRuns(treeId);
       int minRunCount = CompactionPolicy.computeMinRunCount(treeId, treeRuns, state);
+      List<Run> tieredRuns = CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, minRunCount);
+      if (tieredRuns.isEmpty() && budget.hasPeriodicTurn(CompactionPolicy.MIN_MERGED_RUN_COUNT))
+        tieredRuns =
+            CompactionPolicy.selectSmallRuns(treeRuns, busyRuns, context.spec().keyGroups());
       for (List<Run> inputs :
           List.of(
-              CompactionPolicy.selectTieredRuns(treeRuns, busyRuns, minRunCount),
-              CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, context.sizes()))) {
+              tieredRuns, CompactionPolicy.selectDenseRuns(treeRuns, busyRuns, context.sizes()))) {
         if (inputs.isEmpty()) continue;
         compactions.add(new Compaction(context, inputs, treeRuns, state.getExpiredTime(treeId)));
         busyRuns.addAll(inputs);

@@ -281,9 +281,10 @@ public final class SnapshotWriter {
     /** The new runs are no input of a compaction yet, because their locations are not final. */
     private List<Run> planRuns(List<Run> runs) throws IOException {
       if (!state.isSpill()) replaceLostObjects(runs);
-      compactions.planCompactions(new RunSet(state.sequence(), runs), state, rewrites.listInputs());
       budget.startCheckpoint(
           state.checkpoint(), changedBytes, RunSet.estimateOwnBytes(writtenRuns));
+      compactions.planCompactions(
+          new RunSet(state.sequence(), runs), state, rewrites.listInputs(), budget);
       compactionSteps =
           compactions.planSteps(state, budget, createName("merge"), objects.getMaxInlineBytes());
       runs.addAll(writtenRuns);
