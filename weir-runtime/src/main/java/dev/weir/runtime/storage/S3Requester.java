@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,12 @@ final class S3Requester implements AutoCloseable {
   /** Enough for the slowest of hundreds of uploads if half of all names are on frozen servers. */
   static final int MAX_HEDGE_COUNT = 16;
 
+  /**
+   * A hedge that wins ends soon, so few suffice. On a saturated store all reads are slow at once,
+   * and each hedge makes them slower.
+   */
+  static final int MAX_HEDGED_READ_COUNT = 2;
+
   /** MinIO answers a probe for a name on a frozen server after 1 s, and then holds the upload. */
   private static final long MAX_PROBE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -71,6 +78,7 @@ final class S3Requester implements AutoCloseable {
   private final S3Clients clients;
   private final S3Router router;
   private final S3EndpointMonitor monitor;
+  private final Semaphore readHedgePermits = new Semaphore(MAX_HEDGED_READ_COUNT);
 
   /** {@code probes} returns a small request whose response shows that an endpoint works. */
   S3Requester(S3Clients clients, S3Router router, Function<S3Endpoint, Request<?>> probes) {
@@ -165,6 +173,7 @@ final class S3Requester implements AutoCloseable {
     private @Nullable RunningAttempt<T> hedge;
     private int hedgeCount;
     private int tokenCount;
+    private boolean hasReadHedgePermit;
 
     Race(
         int attemptIndex,
@@ -205,6 +214,7 @@ final class S3Requester implements AutoCloseable {
           }
         }
       } finally {
+        if (hasReadHedgePermit) readHedgePermits.release();
         attempts.forEach(RunningAttempt::abandonAttempt);
       }
     }
@@ -221,7 +231,12 @@ final class S3Requester implements AutoCloseable {
           && first.isUpload()
           && router.getSet(first.endpoint).stream().anyMatch(S3Endpoint::isSilent)) return true;
       RunningAttempt<T> latest = hedge == null ? first : hedge;
-      if (latest.getLatencyNanos() < delayNanos || !policy.tryTakeToken()) return false;
+      if (latest.getLatencyNanos() < delayNanos) return false;
+      if (!first.isUpload() && !hasReadHedgePermit) {
+        hasReadHedgePermit = readHedgePermits.tryAcquire();
+        if (!hasReadHedgePermit) return false;
+      }
+      if (!policy.tryTakeToken()) return false;
       tokenCount++;
       return true;
     }

@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -339,6 +341,34 @@ class S3RequesterTest {
       assertThat(first.uploadCount.get() + second.uploadCount.get()).isEqualTo(expectedBodyCount);
       first.uploadGate.complete(true);
       assertThat(upload.get()).isZero();
+    }
+  }
+
+  @Test
+  void hedgesFewOfManyReadsThatAreSlowAtOnce() throws Exception {
+    int readCount = 12;
+    HedgePolicy policy = new HedgePolicy();
+    for (int index = 0; index < 100; index++) policy.recordSuccess(0, 1, 0);
+    CompletableFuture<Integer> response = new CompletableFuture<>();
+    AtomicInteger attemptCount = new AtomicInteger();
+    Supplier<S3Requester.Request<Integer>> requests =
+        () -> {
+          attemptCount.incrementAndGet();
+          return _ -> response.join();
+        };
+    int expectedAttemptCount = readCount + S3Requester.MAX_HEDGED_READ_COUNT;
+    try (S3Requester requester = createRequester(first, second);
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      try {
+        for (int index = 0; index < readCount; index++) {
+          var _ = executor.submit(() -> requester.sendHedged("read", policy, 1, requests));
+        }
+        Polling.waitUntil(attemptCount::get, count -> count >= expectedAttemptCount, TIMEOUT);
+        Thread.sleep(500); // Ten hedge delays.
+        assertThat(attemptCount).hasValue(expectedAttemptCount);
+      } finally {
+        response.complete(0);
+      }
     }
   }
 
