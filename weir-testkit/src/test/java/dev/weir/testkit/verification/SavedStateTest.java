@@ -262,7 +262,7 @@ final class SavedStateTest {
 
   /** The checkpoint timeout is 10 minutes. Several short reads exceed it, or one long read. */
   @ParameterizedTest
-  @CsvSource({"128, 2", "1, 12"})
+  @CsvSource({"40, 4", "1, 12"})
   void stopContinuesBeyondTheCheckpointTimeoutDuringVerification(
       int parallelism, int readDelayMinutes) {
     runScript(
