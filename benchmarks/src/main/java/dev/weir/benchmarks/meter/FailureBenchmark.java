@@ -128,6 +128,20 @@ final class FailureBenchmark extends PacedScenario {
           "Start from a copy of --save-aged. Repeat its --meters, --aged-windows, --skew and --seed.")
   @Nullable Path imageDirectory;
 
+  @Option(
+      names = "--link-delay",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "Delays each direction of all connections to the store, and to 3 or more brokers with replicated topics. Default: none.")
+  Duration linkDelay = Duration.ZERO;
+
+  @Option(
+      names = "--checkout",
+      paramLabel = "DIR",
+      description = "Run the engine of this built checkout. Default: this one.")
+  @Nullable Path checkoutDirectory;
+
   /** The samples of a run. {@code faultSeconds} and {@code closeSeconds} are on their clock. */
   private record Measurement(
       List<LagMonitor.Sample> samples,
@@ -165,14 +179,25 @@ final class FailureBenchmark extends PacedScenario {
   Testbed createTestbed(CoreLayout cores) throws IOException, InterruptedException {
     faults = faults.stream().filter(fault -> fault != Fault.NONE).toList();
     if ((savedImageDirectory != null || imageDirectory != null)
-        && (agedWindowCount == 0 || brokerCount > 1)) {
+        && (agedWindowCount == 0 || brokerCount > 1 || linkDelay.isPositive())) {
       throw new ConfigurationException(
-          "--save-aged and --from-aged need --aged-windows and one broker");
+          "--save-aged and --from-aged need --aged-windows, one broker and no --link-delay");
     }
     if (savedImageDirectory != null) return Testbed.createImage(savedImageDirectory, cores);
     if (imageDirectory != null)
       return Testbed.copyImage(imageDirectory, keptDirectory != null, cores);
     return super.createTestbed(cores);
+  }
+
+  @Override
+  String startKafka(Testbed testbed) throws IOException, InterruptedException {
+    return linkDelay.isZero()
+        ? super.startKafka(testbed)
+        : DelayedKafka.startBrokers(testbed, brokerCount, linkDelay).getBootstrapServers();
+  }
+
+  private Path getLauncher() {
+    return checkoutDirectory == null ? Testbed.LAUNCHER : checkoutDirectory.resolve("bin/weir");
   }
 
   @Override
@@ -195,6 +220,7 @@ final class FailureBenchmark extends PacedScenario {
         .addValue("late", lateFraction);
 
     String snapshots = testbed.startMinio();
+    if (linkDelay.isPositive()) testbed.delayMinio(linkDelay.multipliedBy(2));
     try (EngineCluster cluster = startCluster(testbed, snapshots)) {
       Workload workload =
           new Workload(
@@ -206,7 +232,7 @@ final class FailureBenchmark extends PacedScenario {
       if (agedWindowCount > 0) {
         History history = new History(fleet, new Schedule(start, WINDOW), agedWindowCount);
         if (imageDirectory == null) {
-          importHistory(testbed, snapshots, history, jobFlags, report);
+          importHistory(testbed, getLauncher(), snapshots, history, jobFlags, report);
           jobFlags.add("--from-import=" + IMPORT_NAME);
         }
         verifyFlags.add("--history=" + history);
@@ -242,7 +268,8 @@ final class FailureBenchmark extends PacedScenario {
             "--snapshots=" + snapshots,
             "--worker-memory=" + workerMemory,
             "--fault-trigger=" + testbed.getRunDirectory().resolve("fault")));
-    return new EngineCluster(testbed, workerCount, flags);
+    return new EngineCluster(
+        testbed, getLauncher(), testbed.getEngineDirectory(), workerCount, flags);
   }
 
   /** Passes only those of {@code jobFlags} on which the import depends. */

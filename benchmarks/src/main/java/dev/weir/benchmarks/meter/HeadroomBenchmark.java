@@ -1,6 +1,5 @@
 package dev.weir.benchmarks.meter;
 
-import dev.weir.benchmarks.alignment.LinkProxy;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.servers.KafkaCluster;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,6 @@ import picocli.CommandLine.Option;
 final class HeadroomBenchmark extends PacedScenario {
   private static final String JOB_NAME = "meter";
   private static final Duration MAX_LAG = Duration.ofMinutes(5);
-  private static final int REPLICA_COUNT = 3;
 
   @Option(
       names = "--checkout",
@@ -118,21 +115,7 @@ final class HeadroomBenchmark extends PacedScenario {
 
   @Override
   String startKafka(Testbed testbed) throws IOException, InterruptedException {
-    KafkaCluster.Builder builder =
-        KafkaCluster.createBuilder(testbed.getRunDirectory().resolve("kafka"))
-            .setBrokerCount(Math.max(brokerCount, REPLICA_COUNT))
-            .setJvmOptions(List.of("-Xmx1g", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=2"))
-            .addProperties(Map.of("log.segment.delete.delay.ms", "0"));
-    if (!linkDelay.isZero()) builder.setAdvertisedHost(LinkProxy.HOST);
-    KafkaCluster kafka = builder.start();
-    testbed.addResource(kafka);
-    LinkProxy proxy = new LinkProxy();
-    testbed.addResource(proxy);
-    proxy.setDelay(linkDelay);
-    for (String address : kafka.getBootstrapServers().split(",", -1))
-      proxy.forwardPort(Integer.parseInt(address.substring(address.indexOf(':') + 1)));
-    for (int index = 0; index < kafka.getBrokerCount(); index++)
-      CoreLayout.pinProcess(kafka.getBroker(index).getPid(), testbed.getCores().servers());
+    KafkaCluster kafka = DelayedKafka.startBrokers(testbed, brokerCount, linkDelay);
     slowBrokerPid = kafka.getBroker(kafka.getBrokerCount() - 1).getPid();
     return kafka.getBootstrapServers();
   }
