@@ -122,7 +122,7 @@ public final class AttemptController {
     schedule =
         new CheckpointSchedule(
             Duration.ofMillis(job.getConfiguration().settings().checkpointIntervalMillis()),
-            job.history().estimateCheckpointLatency(),
+            job.history().estimateLongerStep(),
             id.epoch() > 1,
             workers.size());
     trace = new RecoveryTrace(job);

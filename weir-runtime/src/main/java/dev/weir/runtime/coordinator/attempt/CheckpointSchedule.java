@@ -11,21 +11,22 @@ import java.util.List;
  * end of input, or on a worker's request.
  *
  * <p>After a recovery, the lag peaks before the first publications. A first checkpoint that covers
- * less input than arrives until the second is published only postpones that peak, and a larger one
- * raises it. So it is due when replay has covered that input, and at the latest after a steady
- * checkpoint's <em>latency</em>. Each later interval is as long as the replay so far
- * (journal/rollback.md).
+ * less input than arrives between its publication and the second only postpones that peak, and a
+ * larger one raises it. A save overlaps the previous publication, so that time is about one
+ * <em>step</em>: the longer of the two. The first checkpoint is due when replay has covered that
+ * input, and at the latest after one step. Each later interval is as long as the replay so far
+ * (journal/first-checkpoint.md).
  *
  * <p>A checkpoint costs a snapshot and a row for each changed key, however often the key changed.
  * So while the job has a backlog, the interval may exceed the configured one
  * (journal/checkpoint-pace.md).
  */
 final class CheckpointSchedule {
-  /** The latency of a job of which this leader has published no checkpoint. */
-  private static final Duration DEFAULT_LATENCY = Duration.ofSeconds(1);
+  /** The step of a job of which this leader has published no checkpoint. */
+  private static final Duration DEFAULT_STEP = Duration.ofSeconds(1);
 
-  /** The second checkpoint has the rest of the backlog, so it is slower than a steady one. */
-  private static final double SECOND_LATENCY_FACTOR = 1.5;
+  /** The second checkpoint covers twice as much input, so it is slower than a steady one. */
+  private static final double SECOND_STEP_FACTOR = 1.5;
 
   /** A longer interval adds to the lag, so it is at most this part of the backlog's age. */
   private static final int BACKLOG_DIVISOR = 4;
@@ -39,7 +40,7 @@ final class CheckpointSchedule {
   private static final Duration MAX_BACKLOG_INTERVAL = Duration.ofSeconds(30);
 
   private final long intervalNanos;
-  private final long latencyNanos;
+  private final long stepNanos;
   private final int workerCount;
   private final BitSet workersAtReplayTarget = new BitSet();
   private final BitSet caughtUpWorkers = new BitSet();
@@ -54,24 +55,24 @@ final class CheckpointSchedule {
   private long backlogIntervalNanos;
   private long dueNanos;
 
-  /** {@code latency} is a recent checkpoint's time from trigger to publication, or zero. */
-  CheckpointSchedule(Duration interval, Duration latency, boolean isRecovery, int workerCount) {
+  /** {@code step} is that of a recent checkpoint, or zero. */
+  CheckpointSchedule(Duration interval, Duration step, boolean isRecovery, int workerCount) {
     intervalNanos = interval.toNanos();
-    latencyNanos = (latency.isZero() ? DEFAULT_LATENCY : latency).toNanos();
+    stepNanos = (step.isZero() ? DEFAULT_STEP : step).toNanos();
     this.isRecovery = isRecovery;
     this.workerCount = workerCount;
   }
 
   /** Returns the part of a backlog of {@code backlogAge} that the first checkpoint should cover. */
   double computeBacklogFraction(Duration backlogAge) {
-    double targetNanos = SECOND_LATENCY_FACTOR * (double) latencyNanos;
+    double targetNanos = SECOND_STEP_FACTOR * (double) stepNanos;
     return isRecovery ? targetNanos / Math.max(targetNanos, (double) backlogAge.toNanos()) : 1;
   }
 
   /** Starts the first interval, and returns its length. */
   Duration recordStart(long nowNanos) {
     startNanos = nowNanos;
-    return startInterval(nowNanos, isRecovery ? latencyNanos : intervalNanos);
+    return startInterval(nowNanos, isRecovery ? stepNanos : intervalNanos);
   }
 
   /** Starts the next interval, and returns its length. */

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,11 +129,21 @@ public final class JobHistory {
 
   /** Returns the median time from trigger to publication of recent checkpoints, or zero. */
   public Duration estimateCheckpointLatency() {
+    return computeRecentMedian(status -> status.triggerToSaveMillis() + status.publishMillis());
+  }
+
+  /** Like {@link #estimateCheckpointLatency}, for the longer of the save and the publication. */
+  public Duration estimateLongerStep() {
+    return computeRecentMedian(
+        status -> Math.max(status.triggerToSaveMillis(), status.publishMillis()));
+  }
+
+  private Duration computeRecentMedian(ToLongFunction<CheckpointStatus> millisGetter) {
     long[] millis =
         checkpoints.reversed().stream()
             .filter(status -> status.publishMillis() >= 0)
             .limit(LATENCY_SAMPLE_COUNT)
-            .mapToLong(status -> status.triggerToSaveMillis() + status.publishMillis())
+            .mapToLong(millisGetter)
             .sorted()
             .toArray();
     return Duration.ofMillis(millis.length == 0 ? 0 : millis[(millis.length - 1) / 2]);

@@ -290,6 +290,16 @@ final class PartitionCursor<T> implements RecordConsumer<T> {
         || recordCount >= (targetRecordCount == UNKNOWN_TARGET ? 1 : targetRecordCount);
   }
 
+  /** Returns whether the target is known, and the partition has read less. */
+  boolean isBelowReplayTarget() {
+    return targetRecordCount != UNKNOWN_TARGET && recordCount < targetRecordCount;
+  }
+
+  /** Adds twice as many records to a known target as the first checkpoint was to cover. */
+  void extendReplayTarget() {
+    if (targetRecordCount != UNKNOWN_TARGET) targetRecordCount *= 3;
+  }
+
   /** Returns how many of {@code maxCount} records can be read without passing the target. */
   int limitToReplayTarget(int maxCount) {
     if (hasCaughtUp) return maxCount;

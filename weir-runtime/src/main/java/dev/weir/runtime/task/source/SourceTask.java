@@ -285,7 +285,9 @@ public final class SourceTask<T> extends Task {
       int index = nextCursorIndex;
       PartitionCursor<T> cursor = cursors.get(index);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
-      if (cursor.isReadable() && computeReadCount(cursor) > 0 && !cursor.isTooFarAhead(pace, limit))
+      if (cursor.isReadable()
+          && computeReadCount(cursor) > 0
+          && !cursor.isTooFarAhead(pace, needsRecords(cursor) ? limit.withoutReplayLimit() : limit))
         hasProgress = readPartition(openReader, index);
     }
     publishPace();
@@ -304,6 +306,11 @@ public final class SourceTask<T> extends Task {
         : driftLimit;
   }
 
+  /** Each advance of the pace takes a round trip through all workers, and the target is small. */
+  private boolean needsRecords(PartitionCursor<T> cursor) {
+    return hasReplayTarget() && cursor.isBelowReplayTarget();
+  }
+
   private void checkReplayTarget() {
     List<EndOffset> ends =
         listEndOffsets().stream().filter(end -> end.offset() != EndOffset.UNKNOWN_OFFSET).toList();
@@ -318,12 +325,19 @@ public final class SourceTask<T> extends Task {
     return checkpoint == environment.layout().firstCheckpoint();
   }
 
+  /** The targets apply to the first two checkpoints of a recovery. */
+  private boolean hasReplayTarget() {
+    return !isTable
+        && environment.layout().attempt().epoch() > 1
+        && checkpoint <= environment.layout().firstCheckpoint() + 1;
+  }
+
   /**
-   * A partition waits at its replay target for the first barrier, because more records would only
-   * delay the first publication.
+   * A partition waits at its replay target for the barrier, because more records would only delay
+   * the publication.
    */
   private int computeReadCount(PartitionCursor<T> cursor) {
-    return backlogFraction < 1 && !isTable && isBeforeFirstBarrier()
+    return backlogFraction < 1 && hasReplayTarget()
         ? cursor.limitToReplayTarget(readRecordCount)
         : readRecordCount;
   }
@@ -439,6 +453,7 @@ public final class SourceTask<T> extends Task {
             .flatMap(cursor -> Stream.ofNullable(cursor.getHaltMessage()))
             .findFirst()
             .orElse(null);
+    if (isBeforeFirstBarrier()) cursors.forEach(PartitionCursor::extendReplayTarget);
     sendProgress(checkpoint);
     completeCheckpoint(
         checkpoint++,
