@@ -51,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements ClusterControl, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
   private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration HISTORY_WRITE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STATUS_RETRY_DELAY = Duration.ofMillis(20);
 
@@ -123,7 +124,7 @@ public final class Coordinator implements ClusterControl, AutoCloseable {
               current.hasStandby()
                   ? current.prepareHandover()
                   : CompletableFuture.completedFuture(null);
-          runAfter(prepared, Timeouts.SHUTDOWN.dividedBy(2), () -> releaseTerm(current));
+          runAfter(prepared, HANDOVER_TIMEOUT, () -> releaseTerm(current));
         });
     return closed;
   }

@@ -16,8 +16,11 @@ public final class Timeouts {
   /** A connection that makes no progress for this many ticks is closed. */
   public static final int CONNECTION_TICKS = 40;
 
-  /** The longest time that a stopping process takes to hand its work over. */
-  public static final Duration SHUTDOWN = Duration.ofSeconds(10);
+  /**
+   * The longest time that a stopping process takes to hand its work over. Kubernetes kills it after
+   * 30 s by default.
+   */
+  public static final Duration SHUTDOWN = Duration.ofSeconds(25);
 
   /** For this long after the start of a term, a healthy worker may still be connecting. */
   public static final Duration RECONNECTION = Duration.ofSeconds(10);

@@ -67,6 +67,28 @@ final class PlannedChangeTest {
   }
 
   @Test
+  void stopsWorkerWhileSinkStaysFrozen() {
+    runSeeds(
+        run -> {
+          run.cluster.getService("sink").freezeServer(Duration.ofSeconds(50).toNanos());
+          shutDownNode(run, "worker1");
+        });
+  }
+
+  /** A checkpoint takes two requests to the store. */
+  @Test
+  void switchesWithoutRollbackWhileCheckpointsAreSlow() {
+    runSeeds(
+        run -> {
+          run.cluster.getService("objects").setLatency(Duration.ofSeconds(2));
+          run.loop.sleepFor(Duration.ofSeconds(10).toNanos());
+          shutDownNode(run, "worker1");
+
+          assertThat(run.getJobStatus().recoveries()).allMatch(JobStatus.RecoveryStatus::isPlanned);
+        });
+  }
+
+  @Test
   void upgradesRunningJobAtSavepoint() {
     runSeeds(
         run -> {
