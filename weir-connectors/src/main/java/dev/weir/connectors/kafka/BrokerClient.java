@@ -9,10 +9,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientResponse;
@@ -99,8 +102,7 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
-  private final KafkaLocation location;
-  private final MemoryPool receivePool;
+  private final ReplaceableMemoryPool receivePool = new ReplaceableMemoryPool();
   private final Metrics metrics = new Metrics(TIME);
   private final RenewableChannelBuilder channelBuilder;
   private final LoginBackoff.Limits backoffLimits;
@@ -109,6 +111,8 @@ public final class BrokerClient implements AutoCloseable {
   private final NetworkClient networkClient;
   private final Map<String, Connection> connectionsByAddress = new LinkedHashMap<>();
   private final List<ByteBuffer> receiveBuffers = new ArrayList<>();
+  private final Set<String> verifiedClusterIds = new HashSet<>();
+  private KafkaLocation location;
   private List<Node> knownBrokers = List.of();
   private @Nullable Node preferredBroker;
   private @Nullable String savedClusterId;
@@ -119,17 +123,7 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Creates a client. It connects when it sends a request. */
   public BrokerClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
-    this(location, config, MemoryPool.NONE);
-  }
-
-  /**
-   * Creates a client that receives into buffers of {@code receivePool}. The records of a fetch
-   * response are then valid only until {@link #releaseReceiveBuffers}.
-   */
-  public BrokerClient(KafkaLocation location, KafkaClientConfig config, MemoryPool receivePool)
-      throws IOException {
     this.location = location;
-    this.receivePool = receivePool;
     ConnectionSettings settings =
         config.createClient(location, ConnectionSettings::parseProperties);
     channelBuilder = new RenewableChannelBuilder(location, config, settings);
@@ -321,6 +315,14 @@ public final class BrokerClient implements AutoCloseable {
     return ((Number) writtenBytes.metricValue()).longValue() - queuedByteCount;
   }
 
+  /**
+   * Makes this client receive into buffers of {@code pool}, before its user's first request. The
+   * records of a fetch response are then valid only until {@link #releaseReceiveBuffers}.
+   */
+  public void setReceivePool(MemoryPool pool) {
+    receivePool.setTarget(pool);
+  }
+
   /** Returns the buffers of all responses received so far to the pool. */
   public void releaseReceiveBuffers() {
     receiveBuffers.forEach(receivePool::release);
@@ -362,6 +364,40 @@ public final class BrokerClient implements AutoCloseable {
   public void close() {
     networkClient.close();
     metrics.close();
+  }
+
+  /**
+   * Ends the current use. Returns the cluster of all connections, or null if no other user may get
+   * this client. Only the metadata requests that a look-up has not awaited may be left for that
+   * user.
+   */
+  @Nullable String endUse() {
+    boolean hasOtherRequests =
+        connectionsByAddress.values().stream()
+            .flatMap(
+                each -> Stream.concat(each.sentRequests.stream(), each.unsentRequests.stream()))
+            .anyMatch(
+                pending -> receivePool.hasTarget() || pending.request.apiKey() != ApiKeys.METADATA);
+    if (hasOtherRequests || verifiedClusterIds.size() != 1) return null;
+    releaseReceiveBuffers();
+    receivePool.setTarget(MemoryPool.NONE);
+    isAborted = false;
+    return verifiedClusterIds.iterator().next();
+  }
+
+  /**
+   * Passes this client to a user of {@code nextLocation}, which has the same servers and expects
+   * the cluster of {@link #endUse}. Returns false if the credentials were replaced.
+   */
+  boolean tryReassign(KafkaLocation nextLocation) throws IOException {
+    location = nextLocation;
+    savedClusterId = null;
+    return channelBuilder.hasCurrentCredentials();
+  }
+
+  /** See {@link ClientCredentials#isTransferable}. */
+  boolean isTransferable() {
+    return channelBuilder.hasTransferableCredentials();
   }
 
   KafkaLocation getLocation() {
@@ -431,7 +467,7 @@ public final class BrokerClient implements AutoCloseable {
       throw failure;
     }
     lastPollMillis = TIME.milliseconds();
-    if (!receivePool.equals(MemoryPool.NONE)) {
+    if (receivePool.hasTarget()) {
       selector.completedReceives().forEach(receive -> receiveBuffers.add(receive.payload()));
     }
     selector.clearCompletedReceives();
@@ -579,6 +615,7 @@ public final class BrokerClient implements AutoCloseable {
     String expectedId =
         savedClusterId != null ? savedClusterId : location.cluster().pinIfAbsent(clusterId);
     if (clusterId.equals(expectedId)) {
+      verifiedClusterIds.add(clusterId);
       long connectionCount = countConnections(connection.node);
       if (connection.verifiedConnectionCount != connectionCount)
         location.cluster().loginBackoff.recordLogin(formatAddress(connection.node));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.SslConfigs;
 
 /**
@@ -34,6 +35,17 @@ public final class ClientCredentials {
   /** Returns whether {@code config} now has other credentials. */
   public boolean isOutdated(KafkaLocation location, KafkaClientConfig config) throws IOException {
     return !valuesByName.equals(config.createClient(location, ClientCredentials::new).valuesByName);
+  }
+
+  /**
+   * Returns whether a client may outlive its user. A token or ticket would expire, and the library
+   * shares it with new clients. A class that a property names may be that of an old job's jar.
+   */
+  boolean isTransferable() {
+    String protocol = String.valueOf(valuesByName.get("security.protocol"));
+    String mechanism = String.valueOf(valuesByName.get(SaslConfigs.SASL_MECHANISM));
+    return valuesByName.keySet().stream().noneMatch(name -> name.matches(".*\\.(class|providers)"))
+        && (!protocol.matches("(?i).*sasl.*") || mechanism.strip().matches("PLAIN|SCRAM-.*"));
   }
 
   private static Object readStore(String path) {

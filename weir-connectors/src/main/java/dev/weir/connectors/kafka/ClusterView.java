@@ -37,6 +37,10 @@ public final class ClusterView {
     brokers = List.copyOf(brokersById.values());
   }
 
+  synchronized @Nullable String getPinnedClusterId() {
+    return pinnedClusterId;
+  }
+
   /** Pins {@code clusterId} if no id is pinned, and returns the pinned one. */
   synchronized String pinIfAbsent(String clusterId) {
     if (pinnedClusterId == null) pinnedClusterId = clusterId;

@@ -95,6 +95,10 @@ public final class KafkaClientConfig {
     return new KafkaClientConfig(flagName, file, true);
   }
 
+  @Nullable Path getFile() {
+    return file;
+  }
+
   /** Returns the rack whose followers a reader may fetch from. */
   public Optional<String> findRack(KafkaLocation location) throws IOException {
     return createClient(location, properties -> Optional.ofNullable((String) properties.get(RACK)));

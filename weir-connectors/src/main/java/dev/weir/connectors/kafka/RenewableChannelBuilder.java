@@ -51,6 +51,16 @@ final class RenewableChannelBuilder implements ChannelBuilder {
     return true;
   }
 
+  /** Returns whether all connections have the credentials that a new client would load. */
+  boolean hasCurrentCredentials() throws IOException {
+    return loadedSettings.size() == 1
+        && !loadedSettings.getFirst().credentials().isOutdated(location, config);
+  }
+
+  boolean hasTransferableCredentials() {
+    return loadedSettings.stream().allMatch(settings -> settings.credentials().isTransferable());
+  }
+
   long countChannels(String connectionId) {
     return channelCountsByConnectionId.getOrDefault(connectionId, 0L);
   }

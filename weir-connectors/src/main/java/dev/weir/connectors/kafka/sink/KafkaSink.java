@@ -243,7 +243,7 @@ public final class KafkaSink implements Sink {
   /** Asks each partition's leader and the transaction coordinator, and loads the codecs. */
   @Override
   public void checkReachable(List<OutputSchema<?>> streams, int byteCount) throws IOException {
-    try (RetryingClient client = createClient()) {
+    try (RetryingClient client = createUnconnectedClient()) {
       Map<String, OutputTopic> topics =
           new OutputTopics(settings, client).describeTopics(streams, JobHaltedException::new);
       List<TopicPartition> partitions = OutputTopic.listPartitions(topics.values());
@@ -307,7 +307,7 @@ public final class KafkaSink implements Sink {
    */
   @Override
   public void warmUpWriter() throws IOException {
-    try (RetryingClient client = createClient()) {
+    try (RetryingClient client = createUnconnectedClient()) {
       List<Node> brokers = new ArrayList<>(settings.location().cluster().listBrokers());
       Collections.shuffle(brokers);
       client.getBrokerClient().setKnownBrokers(brokers);
@@ -349,6 +349,11 @@ public final class KafkaSink implements Sink {
   }
 
   private RetryingClient createClient() throws IOException {
+    clusterSearch.pinCluster();
+    return RetryingClient.createReusing(settings.location(), settings.clientConfig());
+  }
+
+  private RetryingClient createUnconnectedClient() throws IOException {
     clusterSearch.pinCluster();
     return new RetryingClient(settings.location(), settings.clientConfig());
   }

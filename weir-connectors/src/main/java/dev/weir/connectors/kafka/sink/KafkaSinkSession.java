@@ -133,7 +133,7 @@ final class KafkaSinkSession implements SinkSession {
       SessionContext context)
       throws IOException {
     context.checkEpoch(); // A process that is known to be stale need not fence the current one.
-    RetryingClient client = new RetryingClient(flags.location(), flags.clientConfig());
+    RetryingClient client = RetryingClient.createReusing(flags.location(), flags.clientConfig());
     TransactionalWriter writer = null;
     try {
       Map<String, OutputTopic> topics =

@@ -243,7 +243,7 @@ final class ConsumerFetcher extends Fetcher {
   }
 
   @Override
-  void closeClients() {
+  void closeClients(boolean isHealthy) {
     client.close();
     consumer.close(CloseOptions.timeout(Duration.ZERO));
   }

@@ -6,6 +6,7 @@ import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.MonotonicTime;
 import dev.weir.connectors.kafka.PendingResponse;
+import dev.weir.connectors.kafka.ReusableClient;
 import dev.weir.connectors.kafka.source.TopicMetadata.Leader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -52,6 +53,8 @@ final class DirectFetcher extends Fetcher {
   private static final long RECEIVE_RETRY_MILLIS = 2;
 
   private final ReceiveBufferPool receivePool;
+  private final ReusableClient fetchClients;
+  private final ReusableClient inspectorClients;
   private final BrokerClient client;
 
   /** Has connections of its own, on which no request waits behind a fetch. */
@@ -62,6 +65,10 @@ final class DirectFetcher extends Fetcher {
   private final InputMemory memory;
   private final List<PartitionFetchState> partitions;
   private final Map<Node, BrokerFetchState> brokersByNode = new HashMap<>();
+
+  /** Guarded by this. The clients may then have another user. */
+  private boolean areClientsReleased;
+
   private long nextRefreshMillis;
   private long idleRefreshMillis;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
@@ -86,15 +93,28 @@ final class DirectFetcher extends Fetcher {
         Math.min(
             BrokerFetchState.MAX_RESPONSE_RECORD_BYTES, (long) partitionFetchBytes * queues.size());
     receivePool = new ReceiveBufferPool(memory, (int) recordBytes + RESPONSE_HEADER_BYTES);
-    client = new BrokerClient(location, config, receivePool);
+    String input =
+        location.name() + " " + positions.stream().map(KafkaPosition::partition).toList();
+    fetchClients = new ReusableClient(location, config, "fetch " + input);
+    inspectorClients = new ReusableClient(location, config, "inspect " + input);
+    client = acquireClient(fetchClients, positions);
+    client.setReceivePool(receivePool);
     try {
-      inspectorClient = new BrokerClient(location, config);
+      inspectorClient = acquireClient(inspectorClients, positions);
     } catch (IOException | RuntimeException exception) {
       client.close();
       throw exception;
     }
     inspector = new TopicInspector(inspectorClient, location);
     divergenceCheck = new DivergenceCheck(inspector);
+  }
+
+  /** The previous attempt's reader of the same partitions was connected to their leaders. */
+  private static BrokerClient acquireClient(ReusableClient clients, List<KafkaPosition> positions)
+      throws IOException {
+    return positions.isEmpty()
+        ? clients.acquireClient()
+        : clients.acquireClient(positions.getFirst().topic().clusterId());
   }
 
   @Override
@@ -158,15 +178,22 @@ final class DirectFetcher extends Fetcher {
   }
 
   @Override
-  void abortRequests() {
+  synchronized void abortRequests() {
+    if (areClientsReleased) return;
     client.abortRequests();
     inspectorClient.abortRequests();
   }
 
   @Override
-  void closeClients() {
-    client.close();
-    inspectorClient.close();
+  synchronized void closeClients(boolean isHealthy) {
+    areClientsReleased = true;
+    if (isHealthy) {
+      fetchClients.releaseClient(client);
+      inspectorClients.releaseClient(inspectorClient);
+    } else {
+      client.close();
+      inspectorClient.close();
+    }
     receivePool.close();
   }
 

@@ -69,7 +69,8 @@ abstract class Fetcher {
   /** Makes the current and all later blocking calls fail. Thread-safe. */
   abstract void abortRequests();
 
-  abstract void closeClients();
+  /** {@code isHealthy} is false after a failure, and while a partition cannot be read. */
+  abstract void closeClients(boolean isHealthy);
 
   final void startThread(GapPolicy gapPolicy) {
     for (PartitionQueue queue : queues) {
@@ -143,8 +144,9 @@ abstract class Fetcher {
       failure = throwable;
       notifyListener();
     } finally {
+      boolean isHealthy = failure == null && queues.stream().noneMatch(PartitionQueue::hasFailure);
       queues.forEach(PartitionQueue::clearFailure);
-      closeClients();
+      closeClients(isHealthy);
     }
   }
 

@@ -416,6 +416,7 @@ public final class JobController implements AttemptListener {
    */
   CompletableFuture<Void> runPreparation(
       Preparation next, BiFunction<JobRecord, CheckpointRef, JobRecord> acceptance) {
+    getAttempt().ifPresent(next::preferPrimary);
     getAttempt()
         .ifPresent(
             attempt -> attempt.retireTasks(switchPlanner.getTargets(), /* keepsSession= */ false));

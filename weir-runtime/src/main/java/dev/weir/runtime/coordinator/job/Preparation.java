@@ -6,6 +6,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.checkpoint.JobSpec;
 import dev.weir.runtime.checkpoint.StartPoint;
 import dev.weir.runtime.control.RequestException;
+import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
 import dev.weir.runtime.coordinator.context.StoreRequests;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
@@ -46,6 +47,7 @@ public final class Preparation {
   /** Describes the progress, once an accepted target waits for the copy of its origin. */
   private @Nullable Supplier<String> copyStep;
 
+  private @Nullable WorkerSession primary;
   private int requestCount;
   private long nextRequestNanos;
   private @Nullable CheckpointManifest trialManifest;
@@ -63,6 +65,11 @@ public final class Preparation {
 
   CompletableFuture<CheckpointRef> getResult() {
     return result;
+  }
+
+  /** Prefers the primary worker of {@code attempt}, which has connections to the job's servers. */
+  void preferPrimary(AttemptController attempt) {
+    primary = attempt.getWorkers().getFirst();
   }
 
   /** Returns the worker's failure that has ended the preparation. */
@@ -185,7 +192,8 @@ public final class Preparation {
             Comparator.comparing((WorkerSession candidate) -> !candidate.isPreferred())
                 .thenComparingLong(WorkerSession::getFailedPreparationNanos)
                 .thenComparing(candidate -> !controller.getPlacements().wasUsed(candidate))
-                .thenComparingLong(candidate -> -candidate.getHeapBytes()));
+                .thenComparingLong(candidate -> -candidate.getHeapBytes())
+                .thenComparing(candidate -> !candidate.equals(primary)));
     String requestId = job.leader().platform().scheduler().createUniqueId();
     requestIdsByWorker.put(worker, requestId);
     worker.sendCommand(

@@ -131,6 +131,7 @@ final class Upgrade {
               manifest -> {
                 savedParameterNames =
                     manifest.shape().parameters().keySet().stream().sorted().toList();
+                trial.preferPrimary(attempt);
                 trial.ensureSent(manifest);
               });
     } else if (step == Step.SAVING) {

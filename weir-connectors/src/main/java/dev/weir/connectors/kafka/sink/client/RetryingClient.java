@@ -4,6 +4,7 @@ import dev.weir.connectors.kafka.BrokerClient;
 import dev.weir.connectors.kafka.KafkaClientConfig;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.PendingResponse;
+import dev.weir.connectors.kafka.ReusableClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -29,6 +32,7 @@ import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +59,14 @@ public final class RetryingClient implements AutoCloseable {
     R executeAttempt() throws IOException;
   }
 
-  private final BrokerClient client;
+  private final BrokerClient brokerClient;
+  private final @Nullable ReusableClient pool;
+  private final long initialByteCount;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  /** Counts the calls of {@link #executeWithRetries} that are in progress or have failed. */
+  private final AtomicInteger incompleteCallCount = new AtomicInteger();
+
   private final boolean isWriteOnly;
   private final Map<TopicPartition, Node> leadersByPartition = new HashMap<>();
   private final Map<TopicPartition, Integer> leaderEpochsByPartition = new HashMap<>();
@@ -63,28 +74,55 @@ public final class RetryingClient implements AutoCloseable {
   private int brokerCount;
   private long nextSlowLogNanos = System.nanoTime();
 
+  /** Creates a client with new connections. */
   public RetryingClient(KafkaLocation location, KafkaClientConfig config) throws IOException {
-    this(location, config, /* isWriteOnly= */ false);
+    this(new BrokerClient(location, config), null, /* isWriteOnly= */ false);
   }
 
-  private RetryingClient(KafkaLocation location, KafkaClientConfig config, boolean isWriteOnly)
-      throws IOException {
-    client = new BrokerClient(location, config);
+  private RetryingClient(
+      BrokerClient brokerClient, @Nullable ReusableClient pool, boolean isWriteOnly) {
+    this.brokerClient = brokerClient;
+    this.pool = pool;
     this.isWriteOnly = isWriteOnly;
+    initialByteCount = brokerClient.countDeliveredBytes();
+  }
+
+  /** Creates a client that takes over the connections of an earlier one, and passes them on. */
+  public static RetryingClient createReusing(KafkaLocation location, KafkaClientConfig config)
+      throws IOException {
+    ReusableClient pool = new ReusableClient(location, config, "look up output");
+    return new RetryingClient(pool.acquireClient(), pool, /* isWriteOnly= */ false);
   }
 
   /** Needs no confirmed metadata, because a deposed leader cannot acknowledge {@code acks=all}. */
   public static RetryingClient createForWrites(KafkaLocation location, KafkaClientConfig config)
       throws IOException {
-    return new RetryingClient(location, config, /* isWriteOnly= */ true);
+    ReusableClient pool = new ReusableClient(location, config, "write");
+    return new RetryingClient(pool.acquireClient(), pool, /* isWriteOnly= */ true);
   }
 
   public BrokerClient getBrokerClient() {
-    return client;
+    // Its connections may have another user.
+    if (isClosed.get()) throw new IllegalStateException("The Kafka client is closed");
+    return brokerClient;
+  }
+
+  /** Returns this client's part of {@link BrokerClient#countDeliveredBytes}. Thread-safe. */
+  public long countDeliveredBytes() {
+    return brokerClient.countDeliveredBytes() - initialByteCount;
   }
 
   /** Repeats {@code attempt} after network failures and retriable errors, with new routes. */
   public <R> R executeWithRetries(String action, Attempt<R> attempt) throws IOException {
+    incompleteCallCount.incrementAndGet();
+    if (isClosed.get())
+      throw new IOException("Cannot %s: the Kafka client is closed".formatted(action));
+    R result = repeatAttempts(action, attempt);
+    incompleteCallCount.decrementAndGet();
+    return result;
+  }
+
+  private <R> R repeatAttempts(String action, Attempt<R> attempt) throws IOException {
     long startNanos = System.nanoTime();
     long routeCheckNanos = startNanos;
     for (int attemptCount = 1; ; attemptCount++) {
@@ -149,7 +187,9 @@ public final class RetryingClient implements AutoCloseable {
   /** Sends a request once, and throws the library's exception for any error in the response. */
   public <R extends AbstractResponse> R executeRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<R> responseType) throws IOException {
-    R response = awaitResponse(client.sendRequest(broker, request, responseType, REQUEST_TIMEOUT));
+    R response =
+        awaitResponse(
+            getBrokerClient().sendRequest(broker, request, responseType, REQUEST_TIMEOUT));
     KafkaErrors.checkResponse(response);
     return response;
   }
@@ -179,8 +219,9 @@ public final class RetryingClient implements AutoCloseable {
         .forEach(
             (leader, group) ->
                 requests.add(
-                    client.sendRequest(
-                        leader, requestFactory.apply(group), responseType, REQUEST_TIMEOUT)));
+                    getBrokerClient()
+                        .sendRequest(
+                            leader, requestFactory.apply(group), responseType, REQUEST_TIMEOUT)));
     return requests;
   }
 
@@ -195,7 +236,7 @@ public final class RetryingClient implements AutoCloseable {
   public <R extends AbstractResponse> R awaitResponse(PendingResponse<R> request)
       throws IOException {
     long startNanos = System.nanoTime();
-    R response = client.awaitResponse(request);
+    R response = getBrokerClient().awaitResponse(request);
     long endNanos = System.nanoTime();
     if (endNanos - startNanos > SLOW_RESPONSE_TIME.toNanos() && endNanos - nextSlowLogNanos > 0) {
       nextSlowLogNanos = endNanos + SLOW_LOG_INTERVAL.toNanos();
@@ -208,8 +249,8 @@ public final class RetryingClient implements AutoCloseable {
   public MetadataResponse fetchMetadata(List<String> topicNames) throws IOException {
     MetadataResponse metadata =
         isWriteOnly
-            ? client.fetchMetadata(topicNames, REQUEST_TIMEOUT)
-            : client.fetchConfirmedMetadata(topicNames, REQUEST_TIMEOUT);
+            ? getBrokerClient().fetchMetadata(topicNames, REQUEST_TIMEOUT)
+            : getBrokerClient().fetchConfirmedMetadata(topicNames, REQUEST_TIMEOUT);
     brokerCount = metadata.brokers().size();
     for (MetadataResponse.TopicMetadata topic : metadata.topicMetadata()) {
       for (MetadataResponse.PartitionMetadata partition : topic.partitionMetadata()) {
@@ -257,9 +298,9 @@ public final class RetryingClient implements AutoCloseable {
     Node coordinator = coordinatorsByTransactionalId.get(transactionalId);
     if (coordinator == null) {
       // This selects the broker with the newest metadata for the next request.
-      if (leadersByPartition.isEmpty()) client.fetchMetadata(List.of(), REQUEST_TIMEOUT);
+      if (leadersByPartition.isEmpty()) getBrokerClient().fetchMetadata(List.of(), REQUEST_TIMEOUT);
       FindCoordinatorResponseData.Coordinator result =
-          client
+          getBrokerClient()
               .executeOnAnyBroker(
                   createCoordinatorQuery(List.of(transactionalId)),
                   FindCoordinatorResponse.class,
@@ -283,6 +324,8 @@ public final class RetryingClient implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
+    if (isClosed.getAndSet(true)) return;
+    if (pool == null || incompleteCallCount.get() > 0) brokerClient.close();
+    else pool.releaseClient(brokerClient);
   }
 }

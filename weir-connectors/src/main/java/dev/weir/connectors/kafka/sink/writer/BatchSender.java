@@ -55,9 +55,7 @@ public final class BatchSender implements AutoCloseable {
 
   /** Takes no lock, because {@link #acquireClient} holds it during a login. */
   long countDeliveredBytes() {
-    return producersByClient.keySet().stream()
-        .mapToLong(client -> client.getBrokerClient().countDeliveredBytes())
-        .sum();
+    return producersByClient.keySet().stream().mapToLong(RetryingClient::countDeliveredBytes).sum();
   }
 
   /** Describes the call of {@link #writeChunks} that has ended last. */
