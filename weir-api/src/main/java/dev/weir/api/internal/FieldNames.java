@@ -1,6 +1,7 @@
 package dev.weir.api.internal;
 
 import dev.weir.api.ConfigurationException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,16 @@ public final class FieldNames {
   /** Bounds the cache for a format that creates its nested names from the input. */
   private static final int MAX_CACHED_COUNT = 1024;
 
+  private static final int HASH_BIT_COUNT = 1024;
+
   private static final Map<List<String>, FieldNames> CACHE = new ConcurrentHashMap<>();
 
   private final List<String> names;
   private final Map<String, Integer> indexByExactName = new HashMap<>();
   private final Map<String, Integer> indexByNormalizedName = new HashMap<>();
+
+  /** Has {@link #getHashBit} of each normalized name. */
+  private final BitSet hashBits = new BitSet();
 
   public FieldNames(List<String> names) {
     this.names = List.copyOf(names);
@@ -31,6 +37,7 @@ public final class FieldNames {
       indexByExactName.putIfAbsent(names.get(index), index);
       indexByNormalizedName.merge(normalizeName(names.get(index)), index, (_, _) -> UNKNOWN);
     }
+    indexByNormalizedName.keySet().forEach(name -> hashBits.set(getHashBit(name.hashCode())));
   }
 
   /** Returns a shared instance, for a caller that meets {@code names} in each record. */
@@ -57,12 +64,28 @@ public final class FieldNames {
   /** Returns the hash code of {@link #normalizeName} for printable ASCII, and allocates nothing. */
   public static int hashAsciiName(byte[] bytes, int start, int end) {
     int hash = 0;
-    for (int index = start; index < end; index++) {
-      int character = bytes[index];
-      if (character == '_' || character == ' ') continue;
-      hash = 31 * hash + (character >= 'A' && character <= 'Z' ? character | 0x20 : character);
-    }
+    for (int index = start; index < end; index++) hash = extendHash(hash, bytes[index]);
     return hash;
+  }
+
+  private static int extendHash(int hash, int character) {
+    if (character == '_' || character == ' ') return hash;
+    return 31 * hash + (character >= 'A' && character <= 'Z' ? character | 0x20 : character);
+  }
+
+  private static int getHashBit(int hash) {
+    return hash & (HASH_BIT_COUNT - 1);
+  }
+
+  /** Rules out most unknown names without an allocation. */
+  private boolean mayMatchField(String inputName) {
+    int hash = 0;
+    for (int index = 0; index < inputName.length(); index++) {
+      char character = inputName.charAt(index);
+      if (character < ' ' || character > '~') return true;
+      hash = extendHash(hash, character);
+    }
+    return hashBits.get(getHashBit(hash));
   }
 
   public List<String> getNames() {
@@ -72,9 +95,10 @@ public final class FieldNames {
   /** Returns the index of the field that {@code inputName} matches, or {@link #UNKNOWN}. */
   public int findIndex(String inputName) {
     Integer index = indexByExactName.get(inputName);
-    return index != null
-        ? index
-        : indexByNormalizedName.getOrDefault(normalizeName(inputName), UNKNOWN);
+    if (index != null) return index;
+    return mayMatchField(inputName)
+        ? indexByNormalizedName.getOrDefault(normalizeName(inputName), UNKNOWN)
+        : UNKNOWN;
   }
 
   /**
