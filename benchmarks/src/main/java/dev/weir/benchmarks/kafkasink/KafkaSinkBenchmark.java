@@ -3,6 +3,7 @@ package dev.weir.benchmarks.kafkasink;
 import com.sun.management.OperatingSystemMXBean;
 import dev.weir.api.JobArguments;
 import dev.weir.api.sink.ChunkEncoder;
+import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.CommitRecord;
 import dev.weir.api.sink.OutputSchema;
 import dev.weir.api.sink.RowFormat;
@@ -41,6 +42,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -48,8 +50,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * Encodes and publishes billing-like rows on {@link LocalBrokers}, and prints the cost of each
- * step. Each shard has a writer of its own, as in a large cluster. It then counts the rows with a
- * stock consumer.
+ * step. Each writer has {@code shards-per-writer} shards, which share its requests. It then counts
+ * the rows with a stock consumer.
  *
  * <p>The first argument is an unused directory. The others have the form {@code NAME=VALUE}; see
  * {@link #DEFAULT_OPTIONS}. The last broker has {@code slow-broker-percent} of the others' rate,
@@ -69,6 +71,7 @@ public final class KafkaSinkBenchmark {
           Map.entry("slow-broker-percent", "100"),
           Map.entry("pause-millis", "0"),
           Map.entry("shards", "32"),
+          Map.entry("shards-per-writer", "1"),
           Map.entry("rows", "200000"),
           Map.entry("chunk-bytes", "65000"),
           Map.entry("checkpoints", "100"),
@@ -331,13 +334,19 @@ public final class KafkaSinkBenchmark {
   private void writeChunks(SinkTransaction transaction, Map<Shard, ArrayDeque<byte[]>> chunks)
       throws Exception {
     List<Callable<Shard>> writes = new ArrayList<>();
-    chunks.forEach(
-        (shard, shardChunks) ->
-            writes.add(
-                () -> {
-                  getWriter(transaction, shard).writeShard(shard, shardChunks::poll);
-                  return shard;
-                }));
+    for (List<Shard> group :
+        shards.stream()
+            .gather(Gatherers.windowFixed(getCount(options, "shards-per-writer")))
+            .toList()) {
+      Map<Shard, ChunkIterator> groupChunks = new LinkedHashMap<>();
+      for (Shard shard : group)
+        groupChunks.put(shard, Objects.requireNonNull(chunks.get(shard))::poll);
+      writes.add(
+          () -> {
+            getWriter(transaction, group.getFirst()).writeShards(groupChunks);
+            return group.getFirst();
+          });
+    }
     for (Future<?> write : executor.invokeAll(writes)) write.get();
   }
 
