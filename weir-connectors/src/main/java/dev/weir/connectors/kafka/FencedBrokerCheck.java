@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * that owes it. A fenced broker leads no partition, so its timeout need not be awaited. A broker
  * that is only slow stays in the metadata.
  */
-final class FencedBrokerCheck {
+public final class FencedBrokerCheck {
   private static final long INTERVAL_MILLIS = 500;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -23,13 +23,13 @@ final class FencedBrokerCheck {
   private long nextRequestMillis = MonotonicTime.INSTANCE.milliseconds() + INTERVAL_MILLIS;
   private @Nullable AnyBrokerRequest<MetadataResponse> request;
 
-  FencedBrokerCheck(BrokerClient client, Node broker) {
+  public FencedBrokerCheck(BrokerClient client, Node broker) {
     this.client = client;
     this.broker = broker;
   }
 
   /** Returns whether metadata without the broker has arrived. It does not block. */
-  boolean pollFenced() {
+  public boolean pollFenced() {
     long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     if (request == null) {
       if (nowMillis < nextRequestMillis) return false;

@@ -298,10 +298,26 @@ final class KafkaSinkSession implements SinkSession {
   private void checkSyncIfDue() throws IOException {
     if (!settings.isSynced() || System.nanoTime() - syncCheckNanos < SYNC_CHECK_PERIOD.toNanos())
       return;
-    syncCheckNanos = System.nanoTime();
+    checkSync();
+  }
+
+  /** Runs while Kafka writes a commit's markers, so that the next begin need not wait for it. */
+  private void renewSyncCheck() {
+    if (!settings.isSynced()
+        || System.nanoTime() - syncCheckNanos < SYNC_CHECK_PERIOD.toNanos() / 2) return;
+    try {
+      checkSync();
+    } catch (IOException | JobHaltedException _) {
+      syncCheckNanos -= SYNC_CHECK_PERIOD.toNanos(); // The next begin repeats it and fails.
+    }
+  }
+
+  private void checkSync() throws IOException {
+    long startNanos = System.nanoTime();
     if (!new TopicSync(settings, client, context.getStreams()).readSyncMode().isSynced())
       throw new IOException(
           "A topic of %s no longer has flush.messages=1".formatted(settings.location()));
+    syncCheckNanos = startNanos;
   }
 
   private final class Transaction implements SinkTransaction {
@@ -429,6 +445,7 @@ final class KafkaSinkSession implements SinkSession {
       checkNoDeletion(findRowsDeletedSince(checkNanos));
       requestedCommit.recordRequest(commit);
       if (hasWrites) writer.commitTransaction();
+      renewSyncCheck();
       // The coordinator's decision is not synced to disk; only the partitions can confirm it.
       CommitEntry entry = commitLog.confirmCommit(recordOffset);
       entry = entry.withPositions(RowPosition.assignRowCounts(entry.positions(), plan.rowCounts()));

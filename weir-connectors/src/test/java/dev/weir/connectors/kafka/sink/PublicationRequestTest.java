@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -30,11 +31,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The requests of a publication, and batches that only the leader has acknowledged. */
 class PublicationRequestTest extends TransactionLogFixture {
@@ -70,6 +77,71 @@ class PublicationRequestTest extends TransactionLogFixture {
         assertThat(topicCounts).containsExactly(0); // The connection's check of the cluster id.
       }
       transaction.commitTransaction();
+    }
+    output.assertPublished(1);
+  }
+
+  /** Either broker's request may be the older one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void repeatsRefusedBatchWhileAnotherBrokerAwaitsReplicas(int refusedIndex) throws IOException {
+    TestOutput output = createProxiedOutput(createOutput("overlap" + refusedIndex, "direct"));
+    proxy.setResponseEditor(PublicationRequestTest::addLeaderOfSecondPartition);
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, 0);
+      AtomicBoolean hasRefused = new AtomicBoolean();
+      CompletableFuture<Boolean> wasRepeatedFirst = new CompletableFuture<>();
+      proxy.setProduceResponder(
+          request -> {
+            if (!hasPartition(request, refusedIndex))
+              wasRepeatedFirst.completeOnTimeout(false, 8, TimeUnit.SECONDS).join();
+            else if (hasRefused.getAndSet(true)) wasRepeatedFirst.complete(true);
+            else return Errors.NOT_ENOUGH_REPLICAS;
+            return null;
+          });
+      transaction.writeShards(output.stageShards(1));
+      assertThat(wasRepeatedFirst).isCompletedWithValue(true);
+      proxy.setProduceResponder(null);
+      transaction.commitTransaction();
+    }
+    output.assertPublished(1);
+  }
+
+  /** The added broker is the only one under another host name, so it has its own connection. */
+  private static void addLeaderOfSecondPartition(AbstractResponse response) {
+    if (!(response instanceof MetadataResponse metadata)) return;
+    MetadataResponseBroker broker = metadata.data().brokers().iterator().next();
+    int addedId = broker.nodeId() + 1;
+    metadata.data().brokers().add(broker.duplicate().setNodeId(addedId).setHost("localhost"));
+    metadata.data().topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> partition.partitionIndex() == 1)
+        .forEach(partition -> partition.setLeaderId(addedId));
+  }
+
+  private static boolean hasPartition(ProduceRequest request, int index) {
+    return request.data().topicData().stream()
+        .flatMap(topic -> topic.partitionData().stream())
+        .anyMatch(partition -> partition.index() == index);
+  }
+
+  @Test
+  void renewsFlushCheckDuringCommitAndFailsOnlyTheNextBegin() throws Exception {
+    TestOutput output = createProxiedOutput(createOutput("flush", "direct"));
+    try (SinkSession session = output.openSession(1)) {
+      SinkTransaction transaction = output.writeCheckpoint(session, 1, SHARD_COUNT);
+      Thread.sleep(KafkaSinkSession.SYNC_CHECK_PERIOD.dividedBy(2));
+      proxy.setResponseEditor(
+          response -> {
+            if (response instanceof DescribeConfigsResponse configs)
+              configs.data().results().forEach(result -> result.setConfigs(List.of()));
+          });
+      var _ = proxy.takeRequestKeys();
+      transaction.commitTransaction();
+      assertThat(proxy.takeRequestKeys())
+          .containsSubsequence(ApiKeys.END_TXN, ApiKeys.DESCRIBE_CONFIGS);
+      assertThatThrownBy(() -> output.publishCheckpoint(session, 2))
+          .hasMessageContaining("no longer has flush.messages=1");
     }
     output.assertPublished(1);
   }

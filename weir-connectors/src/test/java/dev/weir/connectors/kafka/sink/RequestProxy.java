@@ -126,7 +126,7 @@ public final class RequestProxy implements AutoCloseable {
   }
 
   /** Returns the types of the requests since the last call. */
-  List<ApiKeys> takeRequestKeys() {
+  public List<ApiKeys> takeRequestKeys() {
     return Stream.generate(requestKeys::poll).takeWhile(Objects::nonNull).toList();
   }
 

@@ -3,6 +3,8 @@ package dev.weir.connectors.kafka.sink.writer;
 import dev.weir.api.internal.HeapBudget;
 import dev.weir.api.sink.ChunkIterator;
 import dev.weir.api.sink.Shard;
+import dev.weir.connectors.kafka.AnyBrokerRequest;
+import dev.weir.connectors.kafka.FencedBrokerCheck;
 import dev.weir.connectors.kafka.KafkaLocation;
 import dev.weir.connectors.kafka.PendingResponse;
 import dev.weir.connectors.kafka.sink.chunk.BatchFormat;
@@ -44,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * replicas <em>confirms</em> them (model/produce.pml).
  *
  * <p>A leader verifies a partition's first batch with the transaction coordinator, and refuses it
- * if another writer's first batch arrives meanwhile. Only that batch is then sent again.
+ * if another writer's first batch arrives meanwhile. Only that batch is then sent again, without
+ * waiting for the requests to other brokers.
  *
  * <p>Invariants: sequence numbers start at 0, because the producer epoch is new. A batch is kept
  * until it is confirmed, and has the same sequence number when it is sent again. No more batches of
@@ -85,6 +88,7 @@ final class ProducePipeline {
       Node broker,
       PendingResponse<ProduceResponse> pending,
       boolean awaitsReplicas,
+      boolean hasOnlyFirstBatches,
       int largestBatchBytes,
       long startNanos) {}
 
@@ -261,8 +265,8 @@ final class ProducePipeline {
   }
 
   /**
-   * Sends the unsent batches. Unless another can be encoded meanwhile, it waits for the oldest
-   * request. It returns whether it has waited.
+   * Sends the unsent batches. Unless another can be encoded meanwhile, it waits for one request. It
+   * returns whether it has waited.
    */
   private boolean advanceRequests() throws IOException {
     PartitionProduceResponse refusal;
@@ -275,7 +279,13 @@ final class ProducePipeline {
         client.getBrokerClient().pollNetwork(0);
         return false;
       }
-      refusal = awaitOldestRequest();
+      long waitStartNanos = System.nanoTime();
+      SentRequest request = selectNextRequest();
+      try {
+        refusal = completeRequest(request);
+      } finally {
+        waitNanosByBroker.merge(request.broker(), System.nanoTime() - waitStartNanos, Long::sum);
+      }
     } catch (IOException | KafkaException exception) {
       // The next attempt sends all unconfirmed batches again.
       isRetry = true;
@@ -287,9 +297,30 @@ final class ProducePipeline {
     return true;
   }
 
+  /**
+   * Returns the oldest request, unless one with only first batches is done earlier. No older
+   * request has their partitions, so each partition's responses stay in order.
+   */
+  private SentRequest selectNextRequest() throws IOException {
+    SentRequest oldest = requests.element();
+    List<SentRequest> candidates =
+        requests.stream()
+            .filter(request -> request.equals(oldest) || request.hasOnlyFirstBatches())
+            .toList();
+    FencedBrokerCheck check = new FencedBrokerCheck(client.getBrokerClient(), oldest.broker());
+    while (candidates.size() > 1 && !check.pollFenced()) {
+      for (SentRequest request : candidates) {
+        if (request.pending().isDone()) return request;
+      }
+      client.getBrokerClient().pollNetwork(AnyBrokerRequest.POLL_INTERVAL_MILLIS);
+    }
+    return oldest;
+  }
+
   /** Returns a refusal after which only the refused first batches must be sent again. */
-  private @Nullable PartitionProduceResponse awaitOldestRequest() throws IOException {
-    SentRequest request = requests.remove();
+  private @Nullable PartitionProduceResponse completeRequest(SentRequest request)
+      throws IOException {
+    requests.remove(request);
     PartitionProduceResponse refusal = null;
     PartitionProduceResponse failure = null;
     for (var topic : awaitResponse(request).data().responses()) {
@@ -312,13 +343,11 @@ final class ProducePipeline {
 
   private ProduceResponse awaitResponse(SentRequest request) throws IOException {
     boolean hasResponse = false;
-    long waitStartNanos = System.nanoTime();
     try {
       ProduceResponse response = client.awaitResponse(request.pending());
       hasResponse = true;
       return response;
     } finally {
-      waitNanosByBroker.merge(request.broker(), System.nanoTime() - waitStartNanos, Long::sum);
       sizeLimit.recordRequest(
           request.largestBatchBytes(),
           Duration.ofNanos(System.nanoTime() - request.startNanos()),
@@ -369,7 +398,13 @@ final class ProducePipeline {
                 ProduceResponse.class,
                 RetryingClient.REQUEST_TIMEOUT);
     requests.add(
-        new SentRequest(leader, pending, awaitsReplicas, largestBatchBytes, System.nanoTime()));
+        new SentRequest(
+            leader,
+            pending,
+            awaitsReplicas,
+            partitions.stream().noneMatch(partition -> getQueue(partition).isFirstConfirmed),
+            largestBatchBytes,
+            System.nanoTime()));
   }
 
   private List<TopicPartition> listPartitions(Predicate<PartitionQueue> filter) {
