@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       HeadroomBenchmark.class,
       StormBenchmark.class,
       SmallStoreBenchmark.class,
+      SlowWorkerBenchmark.class,
       SoakBenchmark.class,
       SinkOutageBenchmark.class,
       ZoneBenchmark.class,
