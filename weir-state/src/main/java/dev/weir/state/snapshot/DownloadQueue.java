@@ -127,10 +127,14 @@ public final class DownloadQueue {
 
   /** Adds the credit of one request that transferred {@code byteCount} bytes. */
   void recordRequest(long byteCount) {
+    addRequestCredit(Math.max(byteCount, REQUEST_BYTES));
+  }
+
+  private void addRequestCredit(long byteCount) {
     synchronized (this) {
       requestCount++;
       isIdle = false;
-      if (!downloads.isEmpty()) creditBytes += Math.max(byteCount, REQUEST_BYTES);
+      if (!downloads.isEmpty()) creditBytes += byteCount;
     }
     startReading();
   }
@@ -140,7 +144,8 @@ public final class DownloadQueue {
    * the same store.
    */
   long recordSnapshot(long uploadedBytes, long previousRequestCount) {
-    if (uploadedBytes > 0) recordRequest(uploadedBytes);
+    // The snapshots of all stores share one request, so each earns only its bytes.
+    if (uploadedBytes > 0) addRequestCredit(uploadedBytes);
     long currentRequestCount;
     synchronized (this) {
       currentRequestCount = requestCount;

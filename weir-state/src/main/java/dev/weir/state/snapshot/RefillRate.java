@@ -13,7 +13,9 @@ import java.time.Duration;
 final class RefillRate {
   static final int REFILL_SECONDS = 300;
   static final int YIELD_DIVISOR = 8;
-  private static final int MIN_BYTES_PER_SECOND = 1 << 20;
+
+  /** Hundreds of workers may refill at once from a small store (journal/store-load.md). */
+  private static final int MIN_BYTES_PER_SECOND = 128 << 10;
 
   /** Several times the latency of a store that is not saturated. */
   private static final long SLOW_REQUEST_NANOS = Duration.ofMillis(100).toNanos();

@@ -99,14 +99,31 @@ class DownloadQueueTest {
     int seconds = 0;
     for (; copiedTables.size() < 300 && seconds < 10_000; seconds++) {
       queue.recordLatency(nowNanos - latency.toNanos());
-      long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
-      while (!timers.isEmpty() && timers.firstKey() <= endNanos) {
-        nowNanos = timers.firstKey();
-        timers.pollFirstEntry().getValue().run();
-      }
-      nowNanos = endNanos;
+      runTimersForOneSecond();
     }
     return seconds;
+  }
+
+  private void runTimersForOneSecond() {
+    long endNanos = nowNanos + Duration.ofSeconds(1).toNanos();
+    while (!timers.isEmpty() && timers.firstKey() <= endNanos) {
+      nowNanos = timers.firstKey();
+      timers.pollFirstEntry().getValue().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  @Test
+  void refillsSmallCacheSlowlyBesideSmallSnapshotsOfManyStores() {
+    byte[] content = new byte[MIN_RANGE_BYTES];
+    queue.addTables(Stream.generate(() -> new TestTable(content)).limit(30).toList(), 0);
+    for (int second = 0; second < 60; second++) {
+      for (int store = 0; store < 8; store++) {
+        var _ = queue.recordSnapshot(1000, /* previousRequestCount= */ -1);
+      }
+      runTimersForOneSecond();
+    }
+    assertThat(copiedTables).hasSizeBetween(6, 9);
   }
 
   @Test
