@@ -250,6 +250,9 @@ public final class StoreRequests {
 
   private boolean hasRoom(Group group, int workerCount) {
     if (group.runningCount >= group.priority.requestsPerWorker * workerCount) return false;
+    // A check can take a whole core, which the uploads' time does not show.
+    if (group.priority != Priority.URGENT
+        && group.runningCount >= Math.max(StoreWindow.MAX_INITIAL_SIZE, workerCount)) return false;
     return group.runningCount < (window.hasRunningJob() ? StoreWindow.MIN_SIZE : workerCount)
         || fitsIntoWindow(group);
   }

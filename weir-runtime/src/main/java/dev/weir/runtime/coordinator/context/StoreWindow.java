@@ -21,7 +21,7 @@ final class StoreWindow {
   static final int MIN_SIZE = 2;
 
   /** The size while no job runs, and the most with which an operation starts beside one. */
-  private static final int MAX_INITIAL_SIZE = 24;
+  static final int MAX_INITIAL_SIZE = 24;
 
   /** One unit takes about this long on a small store. */
   private static final int MILLIS_PER_UNIT = 25;
