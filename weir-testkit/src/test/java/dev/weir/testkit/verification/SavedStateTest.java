@@ -11,6 +11,7 @@ import dev.weir.runtime.checkpoint.JobRecord;
 import dev.weir.runtime.control.JobState;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.control.JobSubmission;
+import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.state.Snapshots;
 import dev.weir.state.StateHandle;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -288,6 +290,39 @@ final class SavedStateTest {
           assertThat(stop).isCompleted();
           assertThat(run.readRecord().epoch()).isEqualTo(epoch);
           assertSavepointIntact(objects);
+        });
+  }
+
+  @Test
+  void stopVerifiesTheLastStateWhileTheLeaderChecksItsOutput() {
+    runScript(
+        DISK_BYTES,
+        _ -> {
+          run.addNumbers(KEY_COUNT, 10 * KEY_COUNT, Duration.ofSeconds(30));
+          run.waitForStatus(status -> status.consumedOffsetCount() > 2 * KEY_COUNT);
+          run.cluster.getService("objects").setReadDelay("coordinator0", Duration.ofSeconds(1));
+          run.cluster.getService("objects").setReadDelay("worker0", Duration.ofMillis(50));
+          AtomicLong acknowledgedNanos = new AtomicLong();
+          AtomicLong checkDelayNanos = new AtomicLong();
+          AtomicLong saveDelayNanos = new AtomicLong();
+          run.cluster.addObserver(
+              step -> {
+                long nanos = run.loop.getNanos();
+                if (step == ProtocolStep.CHECKPOINT_ACKNOWLEDGED) acknowledgedNanos.set(nanos);
+                if (step == ProtocolStep.CHECKPOINT_SAVED)
+                  saveDelayNanos.set(nanos - acknowledgedNanos.get());
+              });
+          run.cluster.addFrameObserver(
+              (_, frame) -> {
+                if (new String(frame, StandardCharsets.ISO_8859_1)
+                    .startsWith(MessageCodec.VERSION_PREFIX + "CheckTables\n"))
+                  checkDelayNanos.set(run.loop.getNanos() - acknowledgedNanos.get());
+              });
+
+          run.stopJob();
+
+          assertThat(Duration.ofNanos(saveDelayNanos.get())).isGreaterThan(Duration.ofSeconds(1));
+          assertThat(Duration.ofNanos(checkDelayNanos.get())).isLessThan(Duration.ofSeconds(1));
         });
   }
 

@@ -57,14 +57,18 @@ record SaveCheck(
     else savepointCheck.run();
   }
 
+  /** The job is paused, so the workers read the state while the leader checks the output. */
   private void checkSavepoint(CheckpointManifest next, Runnable continuation) {
+    CompletableFuture<SortedMap<String, String>> verification = listener.verifySavepoint(next);
     runAudit(
         audit -> audit.findOutputLosses(next.output(), getReadAheadExecutor()),
-        () -> verifyState(next, continuation));
+        () -> awaitVerification(verification, next, continuation));
   }
 
-  private void verifyState(CheckpointManifest next, Runnable continuation) {
-    CompletableFuture<SortedMap<String, String>> verification = listener.verifySavepoint(next);
+  private void awaitVerification(
+      CompletableFuture<SortedMap<String, String>> verification,
+      CheckpointManifest next,
+      Runnable continuation) {
     countProgress(verification);
     var _ =
         verification.whenCompleteAsync(
@@ -72,7 +76,7 @@ record SaveCheck(
               if (thrown == null) handleLosses(losses, continuation);
               else if (thrown.getCause() instanceof RequestException failure
                   && failure.getReason() == RequestException.Reason.OUTAGE)
-                verifyState(next, continuation);
+                awaitVerification(listener.verifySavepoint(next), next, continuation);
               else {
                 Throwable cause = Objects.requireNonNullElse(thrown.getCause(), thrown);
                 listener.handleFailure(
