@@ -21,7 +21,7 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
   private static final int DISK_BYTES = 16 << 20;
   private static final int LINK_BYTES = 2 << 20;
   private static final int BLOCK_BYTES = 64 << 10;
-  private static final PauseMeter PAUSE_METER = new PauseMeter(LocalMachineProbe::getProcessNanos);
+  private static final PauseMeter PAUSE_METER = new PauseMeter();
 
   static {
     PAUSE_METER.startThread();
@@ -74,15 +74,12 @@ public record LocalMachineProbe(Path directory) implements MachineProbe {
 
   @Override
   public long getProcessorNanos() {
-    return getProcessNanos() / Runtime.getRuntime().availableProcessors();
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+        / Runtime.getRuntime().availableProcessors();
   }
 
   @Override
   public long measurePausedNanos() {
     return PAUSE_METER.measurePausedNanos();
-  }
-
-  private static long getProcessNanos() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

@@ -1,15 +1,21 @@
 package dev.weir.runtime.platform;
 
+import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the time for which this process could not run, as the delay with which a sleeping thread
- * wakes up. That covers a hypervisor, a container's quota and a signal alike. Thread-safe.
+ * wakes up. That covers a hypervisor and a signal alike. Thread-safe.
+ *
+ * <p>Invariant: garbage collections and the wait in the kernel's run queue are no pauses, because
+ * the process's own load can cause them. See journal/bug-overload-counts-as-host-pause.md.
  */
 final class PauseMeter {
   private static final long PERIOD_NANOS = Duration.ofMillis(50).toNanos();
@@ -19,28 +25,31 @@ final class PauseMeter {
 
   private static final int SHORT_PERIOD_COUNT = 10;
 
-  private final LongSupplier processNanos;
+  private @Nullable Path statisticsFile;
   private long dueNanos = System.nanoTime();
   private int shortPeriodCount;
   private long delayNanos;
-  private long previousCollectionNanos = sumCollectionNanos();
-  private long previousProcessNanos;
+  private long runQueueNanos;
+  private long previousExcludedNanos = sumCollectionNanos();
   private long pausedNanos;
-
-  /** {@code processNanos} gives the processor time of all threads. */
-  PauseMeter(LongSupplier processNanos) {
-    this.processNanos = processNanos;
-    previousProcessNanos = processNanos.getAsLong();
-  }
 
   /** Starts a thread that runs until the process ends. */
   void startThread() {
     ThreadScheduler.createThreadFactory("weir-pause-meter-")
         .newThread(
             () -> {
+              findStatisticsFile();
               while (true) LockSupport.parkNanos(recordWakeUp());
             })
         .start();
+  }
+
+  private synchronized void findStatisticsFile() {
+    try {
+      statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
+    } catch (IOException _) {
+      // Without it, a pause cannot be told from an overload, so none is reported.
+    }
   }
 
   /** Returns the length of the next sleep. */
@@ -62,21 +71,27 @@ final class PauseMeter {
     return nanos;
   }
 
-  /**
-   * Returns the total of all pauses. A garbage collection is the process's own work, as far as the
-   * process has used a processor meanwhile.
-   */
+  /** Returns the total of all pauses. */
   synchronized long measurePausedNanos() {
     var _ = addDelay(System.nanoTime());
-    long collectionNanos = sumCollectionNanos();
-    long usedNanos = processNanos.getAsLong();
-    long ownNanos =
-        Math.min(collectionNanos - previousCollectionNanos, usedNanos - previousProcessNanos);
-    pausedNanos += Math.max(0, delayNanos - ownNanos);
+    if (updateRunQueueNanos()) {
+      long excludedNanos = sumCollectionNanos() + runQueueNanos;
+      pausedNanos += Math.max(0, delayNanos - (excludedNanos - previousExcludedNanos));
+      previousExcludedNanos = excludedNanos;
+    }
     delayNanos = 0;
-    previousCollectionNanos = collectionNanos;
-    previousProcessNanos = usedNanos;
     return pausedNanos;
+  }
+
+  /** Returns whether the kernel tells for how long the thread has waited for a processor. */
+  private boolean updateRunQueueNanos() {
+    if (statisticsFile == null) return false;
+    try {
+      runQueueNanos = Long.parseLong(Files.readString(statisticsFile).split(" ", -1)[1]);
+      return true;
+    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
+      return false;
+    }
   }
 
   private static long sumCollectionNanos() {
