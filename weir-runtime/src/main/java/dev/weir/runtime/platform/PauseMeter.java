@@ -6,8 +6,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +27,21 @@ final class PauseMeter {
 
   private static final int SHORT_PERIOD_COUNT = 10;
 
+  private static final long KERNEL_TICK_NANOS = Duration.ofMillis(10).toNanos();
+
+  /**
+   * Running totals.
+   *
+   * @param ownNanos garbage collections, and the thread's wait in the run queue
+   * @param stealNanos the time that a hypervisor has taken from the mean processor
+   */
+  record Counters(long ownNanos, long stealNanos) {}
+
   private @Nullable Path statisticsFile;
   private long dueNanos = System.nanoTime();
   private int shortPeriodCount;
   private long delayNanos;
-  private long runQueueNanos;
-  private long previousExcludedNanos = sumCollectionNanos();
+  private @Nullable Counters counters;
   private long pausedNanos;
 
   /** Starts a thread that runs until the process ends. */
@@ -74,23 +85,36 @@ final class PauseMeter {
   /** Returns the total of all pauses. */
   synchronized long measurePausedNanos() {
     var _ = addDelay(System.nanoTime());
-    if (updateRunQueueNanos()) {
-      long excludedNanos = sumCollectionNanos() + runQueueNanos;
-      pausedNanos += Math.max(0, delayNanos - (excludedNanos - previousExcludedNanos));
-      previousExcludedNanos = excludedNanos;
-    }
+    Counters current = readCounters();
+    if (counters != null && current != null)
+      pausedNanos += computePauseNanos(delayNanos, counters, current);
+    counters = current;
     delayNanos = 0;
     return pausedNanos;
   }
 
-  /** Returns whether the kernel tells for how long the thread has waited for a processor. */
-  private boolean updateRunQueueNanos() {
-    if (statisticsFile == null) return false;
-    try {
-      runQueueNanos = Long.parseLong(Files.readString(statisticsFile).split(" ", -1)[1]);
-      return true;
-    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
-      return false;
+  /**
+   * A hypervisor delays each wake-up, so the delay overstates the time that it takes. Its own
+   * figure therefore applies, if that explains a good part of the delay.
+   */
+  static long computePauseNanos(long delayNanos, Counters start, Counters end) {
+    long pauseNanos = Math.max(0, delayNanos - (end.ownNanos() - start.ownNanos()));
+    long stealNanos = end.stealNanos() - start.stealNanos();
+    return 3 * stealNanos >= pauseNanos ? Math.min(pauseNanos, stealNanos) : pauseNanos;
+  }
+
+  /** Returns null if the kernel does not provide them. */
+  private @Nullable Counters readCounters() {
+    if (statisticsFile == null) return null;
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      List<String> processorLines = lines.takeWhile(line -> line.startsWith("cpu")).toList();
+      long stealTickCount = Long.parseLong(processorLines.getFirst().split(" +", -1)[8]);
+      long runQueueNanos = Long.parseLong(Files.readString(statisticsFile).split(" ", -1)[1]);
+      return new Counters(
+          sumCollectionNanos() + runQueueNanos,
+          stealTickCount * KERNEL_TICK_NANOS / (processorLines.size() - 1));
+    } catch (IOException | RuntimeException _) {
+      return null;
     }
   }
 

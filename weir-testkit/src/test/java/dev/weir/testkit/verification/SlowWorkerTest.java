@@ -172,6 +172,21 @@ final class SlowWorkerTest {
         });
   }
 
+  /** The worker fails the probes that lead to a restart too, but still completes checkpoints. */
+  @Test
+  void movesTasksByPlannedSwitchFromWorkerThatRunsForOneSixthOfTime() {
+    runJob(
+        4,
+        HIGH_RATE,
+        run -> {
+          throttleWorker(run, "worker2", LONG_FAULT, Duration.ofMillis(125), PERIOD);
+          run.sleepFor(OBSERVATION_TIME);
+          assertThat(run.getStatus().recoveries())
+              .singleElement()
+              .matches(RecoveryStatus::isPlanned);
+        });
+  }
+
   @Test
   void excludesNoWorkerForTwoPausesInSuccession() {
     runJob(

@@ -157,6 +157,7 @@ public final class WorkerSupervisor {
                       attempt.getWorkers(),
                       suspects,
                       placements::canRunOn,
+                      slowWorkerCheck::expectsMove,
                       roundNumber -> createProbe(resource, roundNumber)));
       if (cause.isPresent()) {
         shareExclusions(entry.getValue());

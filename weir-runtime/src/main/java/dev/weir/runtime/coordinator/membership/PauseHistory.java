@@ -19,6 +19,13 @@ final class PauseHistory {
 
   private static final int MIN_PAUSE_COUNT = 3;
   private static final double STARVED_SHARE = 0.75;
+
+  /**
+   * Applies without the oldest interval, in which the slowdown may have begun. A worker that loses
+   * less still completes checkpoints, so a planned switch is cheaper.
+   */
+  private static final double SUSTAINED_SHARE = 0.87;
+
   private static final int MAX_INTERVAL_COUNT = 16;
 
   /** The heartbeats of a paused worker arrive in bursts, so a finding outlasts the next one. */
@@ -39,6 +46,7 @@ final class PauseHistory {
     int pauseCount = 0;
     for (ProcessorTime interval : intervals) {
       boolean isInWindow = totalMillis < WINDOW_MILLIS;
+      boolean isSustained = pausedMillis >= SUSTAINED_SHARE * (double) totalMillis;
       totalMillis += interval.millis();
       pausedMillis += interval.pausedShare() * (double) interval.millis();
       processorMillis += interval.usedShare() * (double) interval.millis();
@@ -47,6 +55,7 @@ final class PauseHistory {
       // Many runnable threads delay a wake-up too, but then the process uses its processors.
       if (isPause(newest)
           && totalMillis >= WINDOW_MILLIS
+          && isSustained
           && pauseCount >= MIN_PAUSE_COUNT
           && pausedMillis >= STARVED_SHARE * (double) totalMillis
           && processorMillis <= (1 - STARVED_SHARE) * (double) totalMillis)

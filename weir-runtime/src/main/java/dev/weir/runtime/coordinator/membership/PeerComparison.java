@@ -46,11 +46,17 @@ public final class PeerComparison {
   /** Half of the workers must run for this many times as long as a starved one. */
   private static final int STARVATION_FACTOR = 3;
 
-  /** What a job needs of the comparison at one tick. */
+  /**
+   * What a job needs of the comparison at one tick.
+   *
+   * @param moveCheck tells whether a planned switch, which is cheaper, may soon move a worker's
+   *     tasks
+   */
   public record Request(
       List<WorkerSession> attemptWorkers,
       List<WorkerSession> suspects,
       Predicate<List<WorkerSession>> capacityCheck,
+      Predicate<WorkerSession> moveCheck,
       LongFunction<Command> probeFactory) {}
 
   private final Resource resource;
@@ -208,7 +214,9 @@ public final class PeerComparison {
       longestPassNanos =
           Math.max(longestPassNanos, durationNanosByWorker.getOrDefault(control, 0L));
     boolean isConsistent = !controls.isEmpty() && !suspects.isEmpty();
-    if (isConsistent && ++completedRoundCount < ROUND_COUNT) return Optional.empty();
+    if (isConsistent
+        && (++completedRoundCount < ROUND_COUNT || suspects.stream().allMatch(request.moveCheck())))
+      return Optional.empty();
     completedRoundCount = 0;
     longestPassNanos = 0;
 

@@ -63,6 +63,11 @@ public final class SlowWorkerCheck {
   /** The least share of a job's waits that the workers of one switch cause together. */
   private static final double MIN_MOVED_WAIT_SHARE = 0.25;
 
+  private static final double MIN_LIMITED_SHARE = 0.4;
+
+  /** The time after a mark in which a switch should be complete. */
+  private static final int SWITCH_TICKS = Timeouts.countTicks(Duration.ofSeconds(4));
+
   private static final int MAX_SUSPECT_COUNT = 8;
   private static final int MAX_CONTROL_COUNT = 3;
   private static final int WORKERS_PER_MARK = 8;
@@ -113,8 +118,8 @@ public final class SlowWorkerCheck {
   private long roundStartNanos;
   private int completedRoundCount;
 
-  /** The ticks for which the job still counts as limited, since its lag falls at a publication. */
-  private int limitedTickCount;
+  /** The share of the last 2 s in which the job was limited. One late checkpoint is no cause. */
+  private double limitedShare;
 
   private int pauseTickCount = MIN_PAUSE_TICKS;
   private int idleTickCount;
@@ -130,6 +135,16 @@ public final class SlowWorkerCheck {
       durationNanosByWorker.put(worker, scheduler.getNanos() - roundStartNanos);
   }
 
+  /**
+   * Returns whether a switch may take the worker's tasks within seconds. A slow disk or link delays
+   * the probe too, and would delay the switch more, so the worker must report pauses.
+   */
+  public boolean expectsMove(WorkerSession worker) {
+    return worker.isOftenPaused()
+        && (factorSumsBySuspect.containsKey(worker)
+            || worker.getSlowTickCount() > MARK_TICKS - SWITCH_TICKS);
+  }
+
   /** Abandons the current rounds, because a restore delays the probes of some workers. */
   public void recordAttempt() {
     endCheck();
@@ -137,7 +152,7 @@ public final class SlowWorkerCheck {
 
   /** Call it in each tick in which the job's tasks run. */
   public void handleTick(Request request) {
-    limitedTickCount = request.isLimited() ? MIN_PAUSE_TICKS : Math.max(0, limitedTickCount - 1);
+    limitedShare += ((request.isLimited() ? 1 : 0) - limitedShare) / MIN_PAUSE_TICKS;
     if (controls.isEmpty()) {
       if (!request.isLimited()) pauseTickCount = Math.max(MIN_PAUSE_TICKS, pauseTickCount - 1);
       idleTickCount = Math.min(MAX_PAUSE_TICKS, idleTickCount + 1);
@@ -255,7 +270,7 @@ public final class SlowWorkerCheck {
       LOG.info("Worker {} is no longer slow", worker.getName());
     }
     // A job that has meanwhile caught up gains too little from a switch.
-    if (limitedTickCount > 0) markSuspects(request);
+    if (limitedShare >= MIN_LIMITED_SHARE) markSuspects(request);
     endCheck();
     pauseTickCount = Math.min(MAX_PAUSE_TICKS, 2 * pauseTickCount);
   }
