@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class DownloadQueue {
   private final Executor executor;
   private final StateClock clock;
   private final RefillRate rate;
+  private final AtomicLong creditedCheckpoint = new AtomicLong(-1);
   private final Map<MissingTable, Download> downloads = new LinkedHashMap<>();
 
   /** Only this download holds bytes, so the queue needs the heap of one table. */
@@ -143,9 +145,11 @@ public final class DownloadQueue {
    * Records a snapshot, and returns the value of {@code previousRequestCount} for the next one of
    * the same store.
    */
-  long recordSnapshot(long uploadedBytes, long previousRequestCount) {
-    // The snapshots of all stores share one request, so each earns only its bytes.
-    if (uploadedBytes > 0) addRequestCredit(uploadedBytes);
+  long recordSnapshot(long checkpoint, long uploadedBytes, long previousRequestCount) {
+    // The snapshots of one checkpoint share a request, so only the first earns its credit.
+    if (uploadedBytes > 0 && creditedCheckpoint.getAndSet(checkpoint) != checkpoint)
+      recordRequest(uploadedBytes);
+    else if (uploadedBytes > 0) addRequestCredit(uploadedBytes);
     long currentRequestCount;
     synchronized (this) {
       currentRequestCount = requestCount;

@@ -115,13 +115,13 @@ final class LocalCopies {
   }
 
   /** Queues the missing tables of a snapshot, with the credit of its {@code uploadedBytes}. */
-  void recordSnapshot(List<Run> runs, long uploadedBytes, long startNanos) {
+  void recordSnapshot(long checkpoint, List<Run> runs, long uploadedBytes, long startNanos) {
     queue.recordLatency(startNanos);
     hasDiskWriteFailed = false;
     // Dense runs, which are rarely read, come last among tables without reads.
     queue.addTables(
         listMissingTables(runs.stream().sorted(Comparator.comparing(Run::isDense)).toList()), 0);
-    snapshotRequestCount = queue.recordSnapshot(uploadedBytes, snapshotRequestCount);
+    snapshotRequestCount = queue.recordSnapshot(checkpoint, uploadedBytes, snapshotRequestCount);
   }
 
   private List<MissingTable> listMissingTables(List<Run> runs) {

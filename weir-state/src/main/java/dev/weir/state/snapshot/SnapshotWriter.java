@@ -385,7 +385,8 @@ public final class SnapshotWriter {
         resources.rootCache().addRoot(spec.jobId(), state.checkpoint(), handle, wholeRoot);
       }
       publishRuns(storedRuns);
-      localCopies.recordSnapshot(storedRuns, handle.uploadedByteCount(), startNanos);
+      localCopies.recordSnapshot(
+          state.checkpoint(), storedRuns, handle.uploadedByteCount(), startNanos);
       return handle;
     }
 

@@ -119,11 +119,11 @@ class DownloadQueueTest {
     queue.addTables(Stream.generate(() -> new TestTable(content)).limit(30).toList(), 0);
     for (int second = 0; second < 60; second++) {
       for (int store = 0; store < 8; store++) {
-        var _ = queue.recordSnapshot(1000, /* previousRequestCount= */ -1);
+        var _ = queue.recordSnapshot(second, 1000, /* previousRequestCount= */ -1);
       }
       runTimersForOneSecond();
     }
-    assertThat(copiedTables).hasSizeBetween(6, 9);
+    assertThat(copiedTables).hasSizeBetween(10, 13);
   }
 
   @Test
