@@ -96,3 +96,12 @@ Four checkpoints of 30 to 34 million rows then covered the backlog, and each was
   It took 136,000 CPU-seconds, or 0.74 million windows for each. While they read the rows, the machines were mostly idle, and a few store servers were 80% busy. The guess that the importers' cores were the limit was wrong.
 - **A submission raced with `--share-tables`.** The import stored its marker only after the manifest and 80 s of cleanup. A submission in that gap began to copy 1.3 TB through one worker, and the leader repeated the copy on two more.
   `weir cancel` did not end those copies, so the three workers were restarted. That cost 7 minutes.
+
+## The question after two rounds of fixes
+
+About 130 fixes have added checks to each checkpoint, a full read to each savepoint and upgrade, and byte limits to the exchange. None of that has run on separate machines.
+
+**With 128 workers and with 200, which phases set the lag of a storm, a loss and a planned change now, and what do the changes to them gain?**
+
+Each phase waits for the slowest of these machines, and the store saturates only under all workers, so one machine does not answer that. The storm needs 72 hours of history, so `deploy/hosts/three-days.conf` imports no more.
+Each shape runs once before the changes, with one result for each case, and once after them, with three.

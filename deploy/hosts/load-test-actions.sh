@@ -82,10 +82,10 @@ run_return_action() { if has_role worker; then signal_service CONT worker; fi; }
 # The workers from the first given index up to, but without, the second one fall silent together.
 run_lose_action() { if is_worker_in_range "$2" "$3"; then signal_service STOP worker; fi; }
 
-# A rolling restart of the given number of workers, or of all. They keep their disks.
+# A rolling restart of the workers from the first given index up to, but without, the second one. They keep their disks.
 run_restart_action() {
-  is_worker_in_range 0 "${2:-${#WORKER_HOSTS[@]}}" || return 0
-  local group_index=$(($(find_worker_index) / RESTART_GROUP_SIZE))
+  is_worker_in_range "$2" "$3" || return 0
+  local group_index=$((($(find_worker_index) - $2) / RESTART_GROUP_SIZE))
   sleep_until $(($1 + group_index * RESTART_INTERVAL_SECONDS))
   signal_service CONT worker
   end_service TERM worker
