@@ -16,6 +16,7 @@ run_job_command() {
 }
 
 run_savepoint_action() { run_job_command savepoint; }
+run_backup_action() { run_job_command backup --to "s3://$BUCKET/$CLUSTER_NAME-backup"; }
 run_upgrade_action() { run_job_command upgrade "${@:2}"; }
 run_rescale_action() { run_job_command rescale --parallelism "$2"; }
 run_stop_action() { run_job_command stop; }
