@@ -34,7 +34,7 @@ final class CreditLedger {
     final long[] byteCountsByOutput;
 
     private final long[] byteCountsByTask;
-    Credit slowestCredit = new Credit(0, 0, 0);
+    Credit slowestCredit = new Credit(0, 0, 0, 0);
 
     private Request(CreditLedger ledger, long nowNanos) {
       sentNanos = nowNanos;
@@ -54,6 +54,10 @@ final class CreditLedger {
 
   private final InFlightBytes outputBytes;
   private final InFlightBytes taskBytes;
+
+  /** The part of {@link #outputBytes} whose request waits only for other outputs. */
+  private final long[] answeredByteCounts;
+
   private final List<Integer> waitingInputs = new ArrayList<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private long sentByteCount;
@@ -61,6 +65,7 @@ final class CreditLedger {
   CreditLedger(int outputCount, int taskCount) {
     outputBytes = new InFlightBytes(outputCount);
     taskBytes = new InFlightBytes(taskCount);
+    answeredByteCounts = new long[outputCount];
   }
 
   void addBatch(int output, Batch batch) {
@@ -87,6 +92,15 @@ final class CreditLedger {
 
   InFlightBytes getTaskBytes() {
     return taskBytes;
+  }
+
+  /** Returns the most bytes that the heaps behind one output may still hold. */
+  long findMaxUnansweredByteCount() {
+    long maxByteCount = 0;
+    for (int output = 0; output < answeredByteCounts.length; output++)
+      maxByteCount =
+          Math.max(maxByteCount, outputBytes.getByteCount(output) - answeredByteCounts[output]);
+    return maxByteCount;
   }
 
   /** Returns the age of the oldest incomplete request, or 0. */
@@ -119,6 +133,7 @@ final class CreditLedger {
   void recordCredit(int output, Credit credit) {
     Request request = findPendingRequest(output);
     request.pendingOutputs.clear(output);
+    answeredByteCounts[output] += request.byteCountsByOutput[output];
     request.mergeCredit(credit);
   }
 
@@ -127,6 +142,8 @@ final class CreditLedger {
     if (requests.isEmpty() || !requests.getFirst().pendingOutputs.isEmpty()) return null;
     Request request = requests.removeFirst();
     outputBytes.removeBytes(request.byteCountsByOutput);
+    for (int output = 0; output < answeredByteCounts.length; output++)
+      answeredByteCounts[output] -= request.byteCountsByOutput[output];
     taskBytes.removeBytes(request.byteCountsByTask);
     Request next = requests.peekFirst();
     // If the next one has waited only for this one, this one's queue was the cause.

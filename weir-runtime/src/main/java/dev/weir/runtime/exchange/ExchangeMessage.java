@@ -35,8 +35,11 @@ public sealed interface ExchangeMessage {
    * @param queueNanos the longest time for which the request was queued at a receiving task
    * @param slowestTask that task
    * @param bytesPerSecond its {@link DrainRate}
+   * @param transientNanos the part of {@code queueNanos} that needs no back pressure ({@link
+   *     TransientQueues})
    */
-  record Credit(long queueNanos, int slowestTask, long bytesPerSecond) implements ExchangeMessage {}
+  record Credit(long queueNanos, int slowestTask, long bytesPerSecond, long transientNanos)
+      implements ExchangeMessage {}
 
   /**
    * What some tasks tell the sources of ordered functions. It belongs to no shuffle.

@@ -34,9 +34,14 @@ public record FlushPolicy(int linkCount) {
     return COALESCING_DELAY_PER_LINK.multipliedBy(linkCount);
   }
 
+  /** Returns the coalescing delays of a credit request and its credit. */
+  Duration getRoundTripDelay() {
+    return getCoalescingDelay().multipliedBy(DELAYS_PER_ROUND_TRIP);
+  }
+
   /** Returns the time in which the queue of the slowest receiver should drain. */
   public Duration getTargetQueueTime() {
-    return BASE_QUEUE_TIME.plus(getCoalescingDelay().multipliedBy(DELAYS_PER_ROUND_TRIP));
+    return BASE_QUEUE_TIME.plus(getRoundTripDelay());
   }
 
   /** Returns the time without a barrier after which tasks send their records and watermarks. */

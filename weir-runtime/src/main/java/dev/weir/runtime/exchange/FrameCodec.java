@@ -63,6 +63,7 @@ public final class FrameCodec {
           headers.writeVarLong(credit.queueNanos());
           headers.writeVarLong(credit.slowestTask());
           headers.writeVarLong(credit.bytesPerSecond());
+          headers.writeVarLong(credit.transientNanos());
         }
         case Progress progress -> {
           headers.writeByte(PROGRESS);
@@ -173,7 +174,9 @@ public final class FrameCodec {
     return switch (type) {
       case BATCH -> new Batch(readIndex(input), bytes, contentOffset, readIndex(input));
       case CREDIT_REQUEST -> new CreditRequest();
-      case CREDIT -> new Credit(input.readVarLong(), readIndex(input), input.readVarLong());
+      case CREDIT ->
+          new Credit(
+              input.readVarLong(), readIndex(input), input.readVarLong(), input.readVarLong());
       case PROGRESS ->
           new Progress(
               input.readVarLong(),

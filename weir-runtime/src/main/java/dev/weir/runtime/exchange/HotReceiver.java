@@ -35,7 +35,8 @@ final class HotReceiver {
   void recordCredit(CreditLedger.Request request, long nowNanos) {
     Credit credit = request.slowestCredit;
     long[] byteCounts = request.inFlightByteCountsByTask;
-    if (credit.queueNanos() < targetNanos / 2) {
+    long standingNanos = credit.queueNanos() - credit.transientNanos();
+    if (standingNanos < targetNanos / 2) {
       // The limit may stem from a pause of the task.
       limitBytes = Math.max(limitBytes, 2 * byteCounts[task]);
       return;
@@ -44,7 +45,7 @@ final class HotReceiver {
     double bytesPerNano = (double) credit.bytesPerSecond() / 1e9;
     if (byteCount * byteCounts.length < 2 * request.inFlightByteCount
         || (double) byteCount < bytesPerNano * (double) targetNanos / 2) return;
-    long roundTripNanos = Math.max(0, nowNanos - request.sentNanos - credit.queueNanos());
+    long roundTripNanos = Math.max(0, nowNanos - request.sentNanos - standingNanos);
     task = credit.slowestTask();
     limitBytes =
         Math.max(MIN_LIMIT_BYTES, (long) (bytesPerNano * (double) (targetNanos + roundTripNanos)));

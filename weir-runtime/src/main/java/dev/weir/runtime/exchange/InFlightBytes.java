@@ -44,14 +44,11 @@ final class InFlightBytes {
     return byteCounts.clone();
   }
 
-  /** Returns the bytes of the receiver that has most. */
-  long findMaxByteCount() {
-    return findMaximum(byteCounts);
-  }
-
   /** Returns the unrequested bytes of the receiver that has most. */
   long findMaxUnrequestedByteCount() {
-    return findMaximum(unrequestedByteCounts);
+    long maximum = 0;
+    for (long byteCount : unrequestedByteCounts) maximum = Math.max(maximum, byteCount);
+    return maximum;
   }
 
   /** Returns each receiver's unrequested bytes, which stay in flight until {@link #removeBytes}. */
@@ -67,11 +64,5 @@ final class InFlightBytes {
       byteCounts[receiver] -= removedByteCounts[receiver];
       totalByteCount -= removedByteCounts[receiver];
     }
-  }
-
-  private static long findMaximum(long[] values) {
-    long maximum = 0;
-    for (long value : values) maximum = Math.max(maximum, value);
-    return maximum;
   }
 }

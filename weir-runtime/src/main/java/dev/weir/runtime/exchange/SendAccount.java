@@ -92,7 +92,7 @@ final class SendAccount {
     }
 
     long totalBytes = bytes.getTotalByteCount();
-    long inFlightBytes = bytes.findMaxByteCount();
+    long inFlightBytes = ledger.findMaxUnansweredByteCount();
     boolean isWindowFull =
         totalBytes >= windowBytes
             || ledger.getTaskBytes().getByteCount(hotReceiver.getTask()) >= hotBytes;

@@ -11,7 +11,7 @@ import java.time.Duration;
  * (journal/exchange.md). The round trip is the longest recent one: a credit request passes many
  * workers, and any of them may be paused (journal/paused-workers.md). A queue that other workers'
  * bytes have caused counts as such a pause, because a smaller window would not shorten it
- * (journal/backfill-credit.md).
+ * (journal/backfill-credit.md). So does a transient queue ({@link TransientQueues}).
  */
 final class SendWindow {
   /**
@@ -28,6 +28,12 @@ final class SendWindow {
   private static final int EFFICIENT_FRAME_BYTES = 16 << 10;
 
   private static final int MAX_GROWTH_FACTOR = 4;
+
+  /** The ratio of the window to the recent peak of the bytes in flight. */
+  private static final double BURST_MARGIN = 1.5;
+
+  /** A long transient queue makes a round trip long, so the window must grow in few of them. */
+  private static final double TRANSIENT_BURST_MARGIN = 3;
 
   /** A drain rate is noisy, and any queue that is mistaken for a round trip grows the window. */
   private static final int DRAIN_RATE_MARGIN = 2;
@@ -112,7 +118,7 @@ final class SendWindow {
 
   /** Returns the age of a credit request at which the senders stop, whatever its size. */
   long getMaxWaitNanos() {
-    return computeBudgetNanos(maxRoundTripNanos);
+    return computeBudgetNanos(Math.max(maxRoundTripNanos, peakRoundTripNanos.getValue()));
   }
 
   /**
@@ -122,15 +128,20 @@ final class SendWindow {
     if (request.sentNanos - discardNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     isLinkSaturated = delayNanos - request.slowestCredit.queueNanos() >= maxRoundTripNanos;
+    long transientNanos = request.slowestCredit.transientNanos();
     long roundTripNanos =
-        Math.clamp(delayNanos - computeOwnQueueNanos(request), 0, maxRoundTripNanos);
+        Math.clamp(
+            delayNanos - computeOwnQueueNanos(request), 0, maxRoundTripNanos + transientNanos);
     peakRoundTripNanos.addSample(roundTripNanos, nowNanos);
     peakInFlightBytes.addSample(request.inFlightByteCount, nowNanos);
     boolean isQueueShort = delayNanos - roundTripNanos < targetNanos / 2;
+    double burstMargin =
+        isQueueShort && transientNanos >= 2 * targetNanos ? TRANSIENT_BURST_MARGIN : BURST_MARGIN;
     if (request.sentNanos - sampleStartNanos < 0) {
       // All requests of a burst precede its first credit, and only the last one shows its size.
       if (isQueueShort)
-        windowBytes = Math.max(windowBytes, addBurstMargin(request.inFlightByteCount));
+        windowBytes =
+            Math.max(windowBytes, (long) (burstMargin * (double) request.inFlightByteCount));
       return;
     }
     double budgetNanos = (double) computeBudgetNanos(peakRoundTripNanos.getValue());
@@ -151,7 +162,8 @@ final class SendWindow {
             * budgetNanos
             / Math.max(1, nowNanos - sampleStartNanos);
     // A combiner sends its table at once, and its task must not stop for a round trip each time.
-    long burstBytes = Math.max(efficientBytes, addBurstMargin(peakInFlightBytes.getValue()));
+    long burstBytes =
+        Math.max(efficientBytes, (long) (burstMargin * (double) peakInFlightBytes.getValue()));
     long limit = (long) Math.min(delayLimit, Math.max(rateLimit, (double) burstBytes));
     // One pause, of the sender or of any receiver, at most halves the window.
     windowBytes =
@@ -170,11 +182,8 @@ final class SendWindow {
     long byteCount = Math.max(byteCounts[credit.slowestTask()], windowBytes / byteCounts.length);
     double seconds =
         (double) workerCount * (double) byteCount / (double) Math.max(1, credit.bytesPerSecond());
-    return Math.min(credit.queueNanos(), (long) (DRAIN_RATE_MARGIN * seconds * 1e9));
-  }
-
-  private static long addBurstMargin(long byteCount) {
-    return byteCount * 3 / 2;
+    return Math.min(
+        credit.queueNanos() - credit.transientNanos(), (long) (DRAIN_RATE_MARGIN * seconds * 1e9));
   }
 
   /** The extra part of the round trip lets the window of a long link grow quickly. */

@@ -40,6 +40,7 @@ final class Shuffle {
 
   private final SendAccount account;
   private final DrainRate[] drainRates;
+  private final TransientQueues transientQueues;
   private final long flushPeriodNanos;
   private long nextFlushNanos;
   private boolean hasNewCredit;
@@ -84,6 +85,7 @@ final class Shuffle {
     nextFlushNanos = clock.getAsLong();
     drainRates = new DrainRate[localTasks.length];
     Arrays.setAll(drainRates, _ -> new DrainRate(policy, clock.getAsLong()));
+    transientQueues = new TransientQueues(localTasks.length, policy, clock.getAsLong());
     SendWindow window = new SendWindow(localTasks.length, routes, policy, clock.getAsLong());
     HeapShares shares = new HeapShares(limits, routes, layout.countShuffles());
     account =
@@ -175,7 +177,9 @@ final class Shuffle {
     long bytesPerSecond =
         drainRates[output].recordCredit(
             request.sentNanos, request.byteCountsByOutput[output], nowNanos);
-    last.acceptCredit(output, new Credit(nowNanos - request.sentNanos, task, bytesPerSecond));
+    long transientNanos = transientQueues.recordCredit(output, request.sentNanos, nowNanos);
+    last.acceptCredit(
+        output, new Credit(nowNanos - request.sentNanos, task, bytesPerSecond, transientNanos));
   }
 
   /**
@@ -240,6 +244,8 @@ final class Shuffle {
         request.slowestCredit.slowestTask(),
         "queue_ms",
         TimeUnit.NANOSECONDS.toMillis(request.slowestCredit.queueNanos()),
+        "transient_ms",
+        TimeUnit.NANOSECONDS.toMillis(request.slowestCredit.transientNanos()),
         "own_queue_ms",
         TimeUnit.NANOSECONDS.toMillis(account.getWindow().computeOwnQueueNanos(request)),
         "in_flight_bytes",

@@ -92,7 +92,10 @@ class FrameCodecTest {
   private static Frame wrapBatch(Batch batch) {
     Envelope envelope = new Envelope(1, 0, batch);
     return new Frame(
-        new AttemptId("job", 1), 7, 8, List.of(envelope, new Envelope(1, 0, new Credit(5, 6, 7))));
+        new AttemptId("job", 1),
+        7,
+        8,
+        List.of(envelope, new Envelope(1, 0, new Credit(5, 6, 7, 4))));
   }
 
   /** Returns records with several bases, after some bytes that are not part of the batch. */
@@ -135,7 +138,7 @@ class FrameCodecTest {
     random.nextBytes(bytes);
     return switch (random.nextInt(5)) {
       case 0 -> new Batch(task, bytes, random.nextInt(30), random.nextInt(30));
-      case 1 -> new Credit(createCount(random), task, createCount(random));
+      case 1 -> new Credit(createCount(random), task, createCount(random), createCount(random));
       case 2 -> new ExchangeMessage.CreditRequest();
       case 3 ->
           new ExchangeMessage.OrderStatus(

@@ -119,6 +119,45 @@ class SendCreditTest {
             source -> assertThat(source.blockedNanos).isLessThan(Duration.ofSeconds(2).toNanos()));
   }
 
+  /** A burst takes a slow task 0.6 s, and each task is busy for at most a third of the time. */
+  @Test
+  void keepsUpWhileTasksDrainTransientQueues() {
+    int parallelism = 32;
+    ClusterModel model = createModel(8, parallelism, HEAP_LIMIT_BYTES);
+    model.recordBytes = KIBIBYTE;
+    model.setCapacityPerTask(20_000);
+    model.setInputRate(parallelism * 200);
+    model.runCheckpoints(3);
+    for (int task = 0; task < parallelism; task += 8)
+      model.receivers.get(task).recordsPerSecond = 1700;
+    for (int index = 0; index < 128; index++) {
+      model.senders.get(index % parallelism).addBurst(5 * index % parallelism, 1000);
+      if (index % 8 == 0) model.triggerCheckpoint();
+      model.runFor(Duration.ofMillis(125));
+      if (index == 48) model.senders.forEach(sender -> sender.blockedNanos = 0);
+    }
+
+    assertThat(model.senders.subList(0, parallelism))
+        .allSatisfy(
+            source -> assertThat(source.blockedNanos).isLessThan(Duration.ofMillis(400).toNanos()));
+    assertThat(model.runCheckpoint()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** Worker 3 may have 256 KiB of each sender, and gets 400 KiB before task 1 returns credit. */
+  @Test
+  void freesTheHeapShareOfOneWorkerWhileAnotherWithholdsCredit() {
+    ClusterModel model = createModel(4, 4, 4 << 20);
+    model.recordBytes = KIBIBYTE;
+    model.exchanges.forEach(exchange -> exchange.inheritWindow(1, 1 << 20));
+    model.receivers.get(1).recordsPerSecond = 2;
+    ClusterModel.Sender source = model.senders.getFirst();
+    source.addBurst(1, 1);
+    source.addBurst(3, 400);
+    model.runFor(Duration.ofMillis(200));
+
+    assertThat(source.recordCount).isEqualTo(401);
+  }
+
   private static ClusterModel createModel(int workerCount, int parallelism, long heapLimitBytes) {
     return new ClusterModel(Routes.createRoutes(workerCount), parallelism, heapLimitBytes, 1);
   }
