@@ -50,8 +50,8 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
  * Encodes and publishes billing-like rows on {@link LocalBrokers}, and prints the cost of each
- * step. Each writer has {@code shards-per-writer} shards, which share its requests. It then counts
- * the rows with a stock consumer.
+ * step. Each writer has the shard with one index of all {@code streams}, as in a large cluster. It
+ * then counts the rows with a stock consumer.
  *
  * <p>The first argument is an unused directory. The others have the form {@code NAME=VALUE}; see
  * {@link #DEFAULT_OPTIONS}. The last broker has {@code slow-broker-percent} of the others' rate,
@@ -71,7 +71,7 @@ public final class KafkaSinkBenchmark {
           Map.entry("slow-broker-percent", "100"),
           Map.entry("pause-millis", "0"),
           Map.entry("shards", "32"),
-          Map.entry("shards-per-writer", "1"),
+          Map.entry("streams", "1"),
           Map.entry("rows", "200000"),
           Map.entry("chunk-bytes", "65000"),
           Map.entry("checkpoints", "100"),
@@ -91,9 +91,6 @@ public final class KafkaSinkBenchmark {
           .withLong("peak_import_milliwh", Row::peak)
           .withLong("export_milliwh", Row::exported)
           .withLong("reading_count", Row::count);
-  private static final OutputSchema<Row> STREAM =
-      new OutputSchema<>(
-          "billing", FORMAT, FORMAT.findColumns(List.of("meter_id", "period")), true);
   private static final OperatingSystemMXBean OPERATING_SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -104,7 +101,8 @@ public final class KafkaSinkBenchmark {
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final SessionContext context = new Context("benchmark", 1, List.of(STREAM));
+  private final Map<String, OutputSchema<Row>> streamsByName = new LinkedHashMap<>();
+  private final SessionContext context;
   private final Map<String, List<Double>> samplesByLabel = new LinkedHashMap<>();
   private final Map<Shard, ShardWriter> writers = new ConcurrentHashMap<>();
   private final ExecutorService executor =
@@ -121,6 +119,14 @@ public final class KafkaSinkBenchmark {
   private KafkaSinkBenchmark(Map<String, String> options, LocalBrokers brokers) {
     this.options = options;
     this.brokers = brokers;
+    for (int index = 0; index < getCount(options, "streams"); index++) {
+      String name = "billing" + index;
+      streamsByName.put(
+          name,
+          new OutputSchema<>(
+              name, FORMAT, FORMAT.findColumns(List.of("meter_id", "period")), true));
+    }
+    context = new Context("benchmark", 1, List.copyOf(streamsByName.values()));
     location = KafkaLocation.parseLocation("kafka://" + brokers.getBootstrapServers() + "/output");
     sink =
         new KafkaSink(
@@ -136,7 +142,8 @@ public final class KafkaSinkBenchmark {
                     "" + getCount(options, "shards"))));
     shards =
         IntStream.range(0, getCount(options, "shards"))
-            .mapToObj(index -> new Shard(STREAM.name(), index))
+            .boxed()
+            .flatMap(index -> streamsByName.keySet().stream().map(name -> new Shard(name, index)))
             .toList();
     chunkBytes = getCount(options, "chunk-bytes");
     shardRowCount = getCount(options, "rows") / shards.size();
@@ -157,7 +164,7 @@ public final class KafkaSinkBenchmark {
             Duration.ofMillis(getCount(options, "delay-millis")),
             createRateLimits(options))) {
       KafkaSinkBenchmark benchmark = new KafkaSinkBenchmark(options, brokers);
-      benchmark.sink.prepareStreams(List.of(STREAM), 1);
+      benchmark.sink.prepareStreams(benchmark.context.getStreams(), 1);
       try (ProcessThrottle throttle = new ProcessThrottle()) {
         throttle.addProcess(
             brokers.listBrokers().getLast().getPid(),
@@ -294,12 +301,13 @@ public final class KafkaSinkBenchmark {
 
   private Map<Shard, ArrayDeque<byte[]>> encodeRows() {
     return shards.stream()
-        .collect(Collectors.toMap(shard -> shard, _ -> encodeShard(shardRowCount)));
+        .collect(Collectors.toMap(shard -> shard, shard -> encodeShard(shard, shardRowCount)));
   }
 
-  private ArrayDeque<byte[]> encodeShard(int rowCount) {
+  private ArrayDeque<byte[]> encodeShard(Shard shard, int rowCount) {
     ArrayDeque<byte[]> chunks = new ArrayDeque<>();
-    ChunkEncoder<Row> encoder = sink.createEncoder(STREAM, checkpoint);
+    ChunkEncoder<Row> encoder =
+        sink.createEncoder(Objects.requireNonNull(streamsByName.get(shard.stream())), checkpoint);
     for (int index = 0; index < rowCount; index++) {
       long bits = random.nextLong();
       long imported = bits >>> 38;
@@ -335,9 +343,7 @@ public final class KafkaSinkBenchmark {
       throws Exception {
     List<Callable<Shard>> writes = new ArrayList<>();
     for (List<Shard> group :
-        shards.stream()
-            .gather(Gatherers.windowFixed(getCount(options, "shards-per-writer")))
-            .toList()) {
+        shards.stream().gather(Gatherers.windowFixed(getCount(options, "streams"))).toList()) {
       Map<Shard, ChunkIterator> groupChunks = new LinkedHashMap<>();
       for (Shard shard : group)
         groupChunks.put(shard, Objects.requireNonNull(chunks.get(shard))::poll);
