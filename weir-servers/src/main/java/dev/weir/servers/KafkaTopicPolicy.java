@@ -8,7 +8,7 @@ import org.apache.kafka.server.policy.CreateTopicPolicy;
 /**
  * A broker's policy that refuses topic settings, as managed services do. The broker property {@code
  * refused.configs.PREFIX} is a regular expression for the settings that the topics {@code PREFIX.*}
- * cannot have.
+ * cannot have. A manual placement counts as the setting {@code replica.assignment}.
  */
 public final class KafkaTopicPolicy implements CreateTopicPolicy, AlterConfigPolicy {
   private Map<String, ?> brokerProperties = Map.of();
@@ -21,6 +21,8 @@ public final class KafkaTopicPolicy implements CreateTopicPolicy, AlterConfigPol
   @Override
   public void validate(CreateTopicPolicy.RequestMetadata request) {
     checkConfig(request.topic(), request.configs());
+    if (request.replicasAssignments() != null)
+      checkConfig(request.topic(), Map.of("replica.assignment", ""));
   }
 
   @Override

@@ -5,16 +5,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.api.ConfigurationException;
 import dev.weir.api.JobHaltedException;
+import dev.weir.api.sink.OutputSchema;
+import dev.weir.connectors.kafka.KafkaClientConfig;
+import dev.weir.connectors.kafka.KafkaLocation;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three brokers with {@code min.insync.replicas=1}, whose policy refuses topic settings. */
 @Timeout(240)
@@ -40,6 +49,7 @@ class TopicPolicyTest {
                     "refused.configs.weak", "flush.*|min.insync.replicas",
                     "refused.configs.unclean", "flush.*",
                     "refused.configs.synced", "unclean.*|message.timestamp.type",
+                    "refused.configs.unassigned", "replica.assignment",
                     "refused.configs.expiring", "retention.ms"))
             .start();
     admin = TestOutput.createAdmin(cluster);
@@ -49,6 +59,37 @@ class TopicPolicyTest {
   static void stopBrokers() {
     admin.close();
     cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"assigned, true", "unassigned, false"})
+  void givesTopicsTheSameReplicasIfPermitted(String prefix, boolean areEqual) throws Exception {
+    TestOutput output = createOutput(prefix);
+    output.flags.put("output-partitions", "60");
+    OutputSchema<TestOutput.Row> other =
+        new OutputSchema<>("other", TestOutput.FORMAT, TestOutput.STREAM.keyColumns(), false);
+    assertThat(output.createSink().prepareStreams(List.of(TestOutput.STREAM, other), 1))
+        .isEqualTo(Map.of("rows", 60, "other", 60));
+    assertThat(listReplicas(output.prefix + ".other").equals(listReplicas(output.prefix + ".rows")))
+        .isEqualTo(areEqual);
+    assertThat(output.readTopicConfig(admin, "other", "min.insync.replicas")).isEqualTo("2");
+  }
+
+  private static List<List<Integer>> listReplicas(String topic) throws IOException {
+    KafkaLocation location =
+        KafkaLocation.parseLocation("kafka://" + cluster.getBootstrapServers() + "/" + topic);
+    try (RetryingClient client = new RetryingClient(location, KafkaClientConfig.EMPTY)) {
+      return client
+          .fetchMetadata(List.of(topic))
+          .topicMetadata()
+          .iterator()
+          .next()
+          .partitionMetadata()
+          .stream()
+          .sorted(Comparator.comparingInt(PartitionMetadata::partition))
+          .map(partition -> partition.replicaIds)
+          .toList();
+    }
   }
 
   @Test

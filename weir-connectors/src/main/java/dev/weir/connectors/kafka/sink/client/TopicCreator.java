@@ -1,8 +1,11 @@
 package dev.weir.connectors.kafka.sink.client;
 
 import dev.weir.api.ConfigurationException;
+import dev.weir.api.JobHaltedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
@@ -19,6 +23,8 @@ import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicRe
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.CreateTopicsResponse;
+import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
+import org.apache.kafka.common.requests.MetadataResponse.TopicMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,8 +61,52 @@ final class TopicCreator {
     if (topics.isEmpty()) return;
     List<CreatableTopic> requests = new ArrayList<>();
     for (Definition topic : topics) requests.add(defineTopic(topic, chooseConfig(topic)));
+    try {
+      createWithSameReplicas(requests);
+    } catch (IOException | JobHaltedException exception) {
+      LOG.info("Kafka places each output topic on its own: {}", exception.getMessage());
+    }
     for (CreatableTopicResult result : requestCreation(requests, /* isValidation= */ false))
       checkAccepted(result, "");
+  }
+
+  /**
+   * Tries to give the topics the replicas that Kafka chooses for the first. A worker writes the
+   * same partition of each, so they then share its request and the leader's verification
+   * (journal/steady-publication.md). The caller creates the topics that are still missing.
+   */
+  private void createWithSameReplicas(List<CreatableTopic> topics) throws IOException {
+    CreatableTopic first =
+        Collections.max(topics, Comparator.comparingInt(CreatableTopic::numPartitions));
+    List<CreatableTopic> others =
+        topics.stream()
+            .filter(topic -> !topic.equals(first) && topic.numPartitions() == first.numPartitions())
+            .map(CreatableTopic::duplicate)
+            .toList();
+    if (others.isEmpty() || client.getBrokerCount() < 2) return;
+    checkAccepted(requestCreation(List.of(first), /* isValidation= */ false).getFirst(), "");
+    List<PartitionMetadata> partitions =
+        client.executeWithRetries(
+            "describe topic " + first.name(), () -> readPartitions(first.name()));
+    if (partitions.size() != first.numPartitions()) return;
+    for (CreatableTopic topic : others) {
+      topic.setNumPartitions(CreateTopicsRequest.NO_NUM_PARTITIONS);
+      for (PartitionMetadata partition : partitions)
+        topic
+            .assignments()
+            .add(
+                new CreatableReplicaAssignment()
+                    .setPartitionIndex(partition.partition())
+                    .setBrokerIds(partition.replicaIds));
+    }
+    var _ = requestCreation(others, /* isValidation= */ false);
+  }
+
+  private List<PartitionMetadata> readPartitions(String topicName) throws IOException {
+    TopicMetadata topic =
+        client.fetchMetadata(List.of(topicName)).topicMetadata().iterator().next();
+    topic.error().maybeThrow();
+    return topic.partitionMetadata();
   }
 
   /** A validation reports the resulting settings, and needs no permission on the cluster. */
@@ -146,7 +196,8 @@ final class TopicCreator {
         new CreateTopicsRequestData()
             .setTimeoutMs((int) RetryingClient.REQUEST_TIMEOUT.toMillis())
             .setValidateOnly(isValidation);
-    topics.forEach(request.topics()::add);
+    // An element can be in only one of the library's collections.
+    topics.forEach(topic -> request.topics().add(topic.duplicate()));
     return client.executeWithRetries(
         "create topics " + topics.stream().map(CreatableTopic::name).toList(),
         () -> {
