@@ -29,6 +29,7 @@ public sealed interface Report {
       int coreCount,
       long heapBytes,
       Map<String, List<CachedRange>> cachedRangesByJobId,
+      Map<String, LastDeployment> deploymentsByJobId,
       String readUrl)
       implements Report {}
 

@@ -3,6 +3,7 @@ package dev.weir.runtime.worker;
 import dev.weir.runtime.checkpoint.DocumentFormat;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.LastDeployment;
 import dev.weir.state.table.DiskCache;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,6 +32,10 @@ final class CacheIndex {
 
   private final @Nullable Path directory;
   private final Executor blockingExecutor;
+
+  /** Is not in the file, because a new process is cold. */
+  private final Map<String, LastDeployment> deploymentsByJobId = new TreeMap<>();
+
   private volatile Document document = new Document(Map.of());
 
   /** Reads the index in {@code directory}. With null, the index ends with the process. */
@@ -49,8 +54,14 @@ final class CacheIndex {
     return document.rangesByJobId();
   }
 
+  Map<String, LastDeployment> getDeploymentsByJobId() {
+    return new TreeMap<>(deploymentsByJobId);
+  }
+
   void recordDeployment(Command.Deploy deployment) {
     String jobId = deployment.attempt().jobId();
+    deploymentsByJobId.put(
+        jobId, new LastDeployment(deployment.attempt().epoch(), deployment.workerIndex() == 0));
     replaceRanges(
         jobId,
         CachedRange.updateRanges(
@@ -61,6 +72,7 @@ final class CacheIndex {
   }
 
   void removeJob(String jobId) {
+    deploymentsByJobId.remove(jobId);
     replaceRanges(jobId, List.of());
   }
 

@@ -399,6 +399,7 @@ public final class Worker implements AutoCloseable {
               context.settings().coreCount(),
               context.settings().heapBytes(),
               cacheIndex.getRangesByJobId(),
+              cacheIndex.getDeploymentsByJobId(),
               context.settings().reads().url()));
     }
 

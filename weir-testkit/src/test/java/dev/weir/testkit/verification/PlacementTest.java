@@ -30,6 +30,29 @@ final class PlacementTest {
         });
   }
 
+  /** The worker that has returned has the oldest cache of its tasks, and is not settled yet. */
+  @Test
+  void keepsWorkersAndPrimaryThroughChangeOfLeader() {
+    runSeeds(
+        run -> {
+          long firstEpoch = run.getJobStatus().epoch();
+          run.cluster.pauseNode(
+              run.job.getProtocolChecker().getPrimaryName(), Duration.ofSeconds(3));
+          run.waitForOutputAfterEpoch(firstEpoch);
+          run.loop.sleepFor(Duration.ofSeconds(3).toNanos());
+          List<String> owners = run.listTaskOwners();
+          String primary = run.job.getProtocolChecker().getPrimaryName();
+          long epoch = run.getJobStatus().epoch();
+
+          run.cluster.crashNode(run.getLeaderName(), Duration.ofMinutes(1).toNanos());
+          run.waitForOutputAfterEpoch(epoch);
+
+          assertThat(run.listTaskOwners()).isEqualTo(owners);
+          assertThat(run.job.getProtocolChecker().getPrimaryName()).isEqualTo(primary);
+          run.waitForOutputOfAllWorkers();
+        });
+  }
+
   @Test
   void returnsTasksToWorkersThatJoinAfterTheJobHasStarted() {
     runSeeds(

@@ -9,7 +9,9 @@ import dev.weir.runtime.coordinator.membership.WorkerRegistry;
 import dev.weir.runtime.coordinator.membership.WorkerSession;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.LastDeployment;
 import dev.weir.runtime.protocol.Placement;
+import dev.weir.runtime.protocol.Timeouts;
 import dev.weir.runtime.protocol.WorkerAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,6 +53,11 @@ final class PlacementPolicy {
   private final JobController controller;
   private final HeapReservations reservations;
 
+  /** The job's epoch when this term claimed it, or -1 after a submission. */
+  private long inheritedEpoch;
+
+  private final int inheritedWorkerCount;
+
   private Set<WorkerAddress> lastWorkers = Set.of();
 
   /** The job whose savepoint this one starts from, and whose cached tables it therefore reads. */
@@ -77,10 +84,13 @@ final class PlacementPolicy {
     job = controller.getContext();
     this.taskCounter = taskCounter;
     workers = job.leader().workers();
+    inheritedEpoch = job.getRecord().epoch();
+    inheritedWorkerCount = job.getRecord().workerCount();
   }
 
   void recordSubmission(Optional<String> newOriginJobId) {
     originJobId = newOriginJobId;
+    inheritedEpoch = -1;
     isColdStart = true;
     peakWorkerCount = -1;
   }
@@ -133,6 +143,12 @@ final class PlacementPolicy {
       count = undrainedCount;
       neededCount = Math.max(neededCount, previousCount);
     }
+    int inheritedCount = selectInheritedWorkers(usable).size();
+    // A spare that connects first must not replace a worker that is only a moment later.
+    if (inheritedCount > 0 && job.leader().getMillisSince(peakNanos) < Timeouts.TICK.toMillis()) {
+      count = Math.min(count, inheritedCount);
+      neededCount = Math.max(neededCount, previousCount);
+    }
     if (count >= neededCount) return Optional.empty();
     Optional<String> heapShortage =
         listUsable(getSettings(), _ -> true).size() > usable.size()
@@ -146,6 +162,20 @@ final class PlacementPolicy {
             ? "The job waits for heap. " + heapShortage.get()
             : "The job waits for workers: %d are available, and it needs %d."
                 .formatted(count, neededCount));
+  }
+
+  /**
+   * Returns those of {@code usable} that ran the previous leader's last attempt, until this one has
+   * placed the job. That leader may have had a reason to leave out the others, and they are cold.
+   */
+  private List<WorkerSession> selectInheritedWorkers(List<WorkerSession> usable) {
+    return usable.stream().filter(worker -> findInheritedDeployment(worker).isPresent()).toList();
+  }
+
+  private Optional<LastDeployment> findInheritedDeployment(WorkerSession worker) {
+    return worker
+        .findEarlierDeployment(job.getRecord().id())
+        .filter(deployment -> lastWorkers.isEmpty() && deployment.epoch() == inheritedEpoch);
   }
 
   /** Returns the workers that may get tasks after an upgrade, if {@code current} have them now. */
@@ -285,7 +315,16 @@ final class PlacementPolicy {
    */
   private Assignment choosePrimary(Assignment assignment) {
     List<WorkerSession> placed = new ArrayList<>(assignment.workers());
-    int index = placed.indexOf(lastPrimary);
+    int index =
+        placed.indexOf(
+            placed.stream()
+                .filter(
+                    worker ->
+                        findInheritedDeployment(worker)
+                            .filter(LastDeployment::isPrimary)
+                            .isPresent())
+                .findFirst()
+                .orElse(lastPrimary));
     if (index < 0)
       index =
           placed.stream()
@@ -323,7 +362,11 @@ final class PlacementPolicy {
   /** Leaves out the cold workers, unless they are needed or are the majority. */
   List<WorkerSession> selectWorkers() {
     List<WorkerSession> usable = listUsable();
-    if (isColdStart) return usable;
+    if (isColdStart) {
+      List<WorkerSession> inherited = selectInheritedWorkers(usable);
+      boolean isComplete = inherited.size() >= Math.max(getMinWorkerCount(), inheritedWorkerCount);
+      return isComplete ? inherited : usable;
+    }
     Command.LoadJob load = createLoad();
     List<WorkerSession> warm =
         usable.stream()

@@ -5,6 +5,7 @@ import dev.weir.runtime.platform.Connection;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.CachedRange;
 import dev.weir.runtime.protocol.Command;
+import dev.weir.runtime.protocol.LastDeployment;
 import dev.weir.runtime.protocol.MessageCodec;
 import dev.weir.runtime.protocol.MessageTooLargeException;
 import dev.weir.runtime.protocol.Report;
@@ -107,6 +108,11 @@ public final class WorkerSession {
 
   public void setCachedRanges(String jobId, List<CachedRange> ranges) {
     cachedRangesByJobId.put(jobId, ranges);
+  }
+
+  /** Returns the job's latest attempt on this process before it connected. */
+  public Optional<LastDeployment> findEarlierDeployment(String jobId) {
+    return Optional.ofNullable(hello.deploymentsByJobId().get(jobId));
   }
 
   public String getReadUrl() {

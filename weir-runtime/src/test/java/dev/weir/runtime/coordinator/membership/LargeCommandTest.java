@@ -28,7 +28,7 @@ class LargeCommandTest implements Connection {
       new WorkerSession(
           this,
           new Report.WorkerHello(
-              1, 1, new WorkerAddress("a", "a", ""), 1, 1, 1 << 30, Map.of(), ""),
+              1, 1, new WorkerAddress("a", "a", ""), 1, 1, 1 << 30, Map.of(), Map.of(), ""),
           reports::add);
 
   @Test

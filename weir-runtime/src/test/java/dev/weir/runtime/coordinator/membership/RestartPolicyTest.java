@@ -238,7 +238,7 @@ class RestartPolicyTest {
     return new WorkerSession(
         unusedConnection,
         new Report.WorkerHello(
-            1, 1, new WorkerAddress(name, name, ""), 1, 1, 1 << 30, Map.of(), ""),
+            1, 1, new WorkerAddress(name, name, ""), 1, 1, 1 << 30, Map.of(), Map.of(), ""),
         _ -> {});
   }
 }
