@@ -93,6 +93,7 @@ public final class JobController implements AttemptListener {
   private final SubmissionLeftovers leftovers;
   private final ColdStarts coldStarts;
   private final GarbageCollector collector;
+  private final CollectionPause collectionPause;
   private final SavepointVerifier verifier;
   private final UnconfirmedSavepoints unconfirmedSavepoints;
   private final JobBackups backups;
@@ -145,6 +146,7 @@ public final class JobController implements AttemptListener {
             new RetainedCheckpoints(store));
     placements = new PlacementPolicy(this, taskCounter, reservations);
     collector = new GarbageCollector(job);
+    collectionPause = new CollectionPause(leader.getNanos());
     verifier = new SavepointVerifier(job);
     unconfirmedSavepoints = new UnconfirmedSavepoints(job, verifier);
     backups = new JobBackups(this);
@@ -373,6 +375,8 @@ public final class JobController implements AttemptListener {
   }
 
   private void collectGarbage() {
+    boolean isUpgradeSaving = reconciler.getUpgrade().filter(Upgrade::isSaving).isPresent();
+    if (!collectionPause.tryBeginCollection(isUpgradeSaving, job.leader().getNanos())) return;
     collector.collectIfDue(getAttempt().filter(AttemptController::isOutputChecked).isPresent());
   }
 

@@ -80,6 +80,11 @@ final class Upgrade {
     return result;
   }
 
+  /** Returns whether the verification or the savepoint has begun. */
+  boolean isSaving() {
+    return step == Step.SAVING;
+  }
+
   /** Returns what the workers should load, once the new code is checked. */
   Optional<Command.LoadJob> findLoad() {
     return step == Step.CHECKING
