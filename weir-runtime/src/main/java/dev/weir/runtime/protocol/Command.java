@@ -146,7 +146,10 @@ public sealed interface Command {
       List<OperatorSnapshot> operators,
       Map<String, JobShape.OperatorShape> operatorShapes,
       @Nullable Probe probe)
-      implements Command {}
+      implements Command {
+    /** The plan of an expected recovery, which needs only the rows, at once. */
+    public static final long RECOVERY_PLAN_NUMBER = 0;
+  }
 
   /**
    * Announces a planned switch. The tasks of {@code attempt} stop and keep their rows for the next

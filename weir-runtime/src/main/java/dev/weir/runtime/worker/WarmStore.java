@@ -63,16 +63,18 @@ final class WarmStore {
   }
 
   /** Advances to the snapshot of {@code spec}, and reads only what has changed if it can. */
-  synchronized CompletableFuture<?> loadSnapshot(StateBackend backend, StoreSpec spec) {
-    rows = rows.thenApplyAsync(previous -> loadRows(backend, spec, previous), executor);
+  synchronized CompletableFuture<?> loadSnapshot(
+      StateBackend backend, StoreSpec spec, boolean needsTables) {
+    rows =
+        rows.thenApplyAsync(previous -> loadRows(backend, spec, previous, needsTables), executor);
     return rows;
   }
 
   private Optional<DetachedRows> loadRows(
-      StateBackend backend, StoreSpec spec, Optional<DetachedRows> previous) {
+      StateBackend backend, StoreSpec spec, Optional<DetachedRows> previous, boolean needsTables) {
     try {
-      if (historyBytes == 0) historyBytes = measureHistoryBytes(backend, spec);
-      replaceTables(backend.warmTables(spec, historyBytes));
+      if (needsTables && historyBytes == 0) historyBytes = measureHistoryBytes(backend, spec);
+      if (needsTables) replaceTables(backend.warmTables(spec, historyBytes));
     } catch (IOException | RuntimeException failure) {
       // A later checkpoint may have made a table garbage.
       LOG.debug("Cannot download the tables of {} in advance", spec.taskName(), failure);

@@ -41,7 +41,7 @@ final class WarmStores {
   /** Nothing tells the worker that a plan was abandoned. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
-  /** How long a planned switch waits for the loads and closes that have begun before it. */
+  /** How long an attempt waits for the loads and closes that have begun before it. */
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
 
   private final WorkerContext context;
@@ -52,6 +52,7 @@ final class WarmStores {
   private @Nullable SessionSlot sessionSlot;
   private boolean isLoading;
   private boolean isRetired;
+  private boolean expectsRecovery;
   private int idleTickCount;
 
   WarmStores(WorkerContext context, AttemptId attempt) {
@@ -67,6 +68,7 @@ final class WarmStores {
   /** Loads the checkpoint of {@code command}, unless a later command arrives before its turn. */
   void warmUp(Command.WarmUp command) {
     nextCommand = command;
+    expectsRecovery = command.planNumber() == Command.WarmUp.RECOVERY_PLAN_NUMBER;
     idleTickCount = 0;
     if (!isLoading) loadNextCheckpoint();
   }
@@ -84,7 +86,8 @@ final class WarmStores {
             steps.add(
                 storesByKey
                     .computeIfAbsent(key, _ -> new WarmStore(context.platform().scheduler()))
-                    .loadSnapshot(context.stateBackend(), spec)));
+                    .loadSnapshot(
+                        context.stateBackend(), spec, /* needsTables= */ !expectsRecovery)));
     Command.Probe probe = command.probe();
     if (probe != null) steps.add(CompletableFuture.runAsync(() -> probeServers(probe), executor));
     var _ =
@@ -146,7 +149,8 @@ final class WarmStores {
 
   /**
    * Releases all stores that {@code deployment} cannot use. The future gives the others when they
-   * are ready or have timed out; a recovery does not wait. The caller closes them.
+   * are ready or have timed out; a recovery does not wait for the warm-up of a switch. The caller
+   * closes them.
    */
   CompletableFuture<Map<StoreKey, WarmStore>> handOverStores(Command.Deploy deployment) {
     nextCommand = null;
@@ -154,7 +158,7 @@ final class WarmStores {
     retainStores(isSuccessor ? TaskRestorer.listStoreKeys(deployment) : Set.of());
     Map<StoreKey, WarmStore> stores = new LinkedHashMap<>(storesByKey);
     storesByKey.clear();
-    if (!isRetired) return CompletableFuture.completedFuture(stores);
+    if (!isRetired && !expectsRecovery) return CompletableFuture.completedFuture(stores);
     CompletableFuture<Map<StoreKey, WarmStore>> result =
         joinFutures(stores.values().stream().map(WarmStore::awaitRows).toList())
             .thenApply(_ -> stores);

@@ -2,6 +2,8 @@ package dev.weir.testkit.verification;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.runtime.platform.ProtocolStep;
+import dev.weir.runtime.protocol.Report;
 import dev.weir.testkit.simulation.Slowness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +26,44 @@ final class RecoveryLagTest {
         run -> {
           scheduleFault(run, () -> run.cluster.pauseNode("worker1", PERMANENT));
           assertThat(run.measureWorstLag(OBSERVATION_TIME)).isLessThan(Duration.ofSeconds(3));
+        });
+  }
+
+  /** No worker has a disk cache, so a restore without warm rows reads the snapshot store. */
+  @Test
+  void loadsStateWhileSilentWorkerUsesItsTimeout() {
+    runSeeds(
+        run -> {
+          run.loop.sleepFor(OBSERVATION_TIME.toNanos());
+          long epoch = run.getJobStatus().epoch();
+          List<Report.Restored> reports = WarmSwitchTest.recordRestores(run);
+          List<ProtocolStep> steps = new ArrayList<>();
+          run.cluster.addObserver(steps::add);
+
+          run.cluster.pauseNode("worker1", PERMANENT);
+          run.waitForOutputAfterEpoch(epoch);
+
+          assertThat(steps).containsSubsequence(ProtocolStep.WARMED_UP, ProtocolStep.EPOCH_RAISED);
+          assertThat(reports).hasSize(3).allMatch(report -> report.timings().readCount() == 0);
+        });
+  }
+
+  @Test
+  void releasesLoadedStateIfSilentWorkerAnswersInTime() {
+    runSeeds(
+        run -> {
+          run.loop.sleepFor(run.settings.duration().toNanos());
+          run.waitForOutputOfReadableInput();
+          long epoch = run.getJobStatus().epoch();
+          long byteCount = run.cluster.getNativeByteCount();
+
+          run.cluster.pauseNode("worker1", Duration.ofMillis(950));
+          run.loop.sleepFor(Duration.ofMillis(940).toNanos());
+          assertThat(run.cluster.getNativeByteCount()).isGreaterThan(byteCount);
+          run.loop.sleepFor(Duration.ofSeconds(1).toNanos());
+
+          assertThat(run.cluster.getNativeByteCount()).isLessThanOrEqualTo(byteCount);
+          assertThat(run.getJobStatus().epoch()).isEqualTo(epoch);
         });
   }
 

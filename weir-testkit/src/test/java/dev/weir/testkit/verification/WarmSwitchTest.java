@@ -212,7 +212,7 @@ final class WarmSwitchTest {
     run.cluster.getService("objects").setReadDelay("worker3", Duration.ZERO);
   }
 
-  private static List<Report.Restored> recordRestores(ScriptedRun run) {
+  static List<Report.Restored> recordRestores(ScriptedRun run) {
     List<Report.Restored> reports = new ArrayList<>();
     run.cluster.addFrameObserver(
         (_, frame) -> {

@@ -30,6 +30,7 @@ import dev.weir.runtime.platform.ProtocolStep;
 import dev.weir.runtime.protocol.AttemptId;
 import dev.weir.runtime.protocol.Command;
 import dev.weir.runtime.protocol.Failure;
+import dev.weir.runtime.protocol.Placement;
 import dev.weir.runtime.protocol.Report;
 import dev.weir.runtime.protocol.Timeouts;
 import java.time.Duration;
@@ -104,6 +105,7 @@ public final class JobController implements AttemptListener {
   private final ServerSupervisor servers;
   private final JobMonitor monitor;
   private final SwitchPlanner switchPlanner;
+  private final RecoveryWarmUp recoveryWarmUp;
   private final RetiredAttempt retired = new RetiredAttempt();
   private Phase phase = new Waiting();
 
@@ -158,6 +160,7 @@ public final class JobController implements AttemptListener {
     servers = new ServerSupervisor(job, placements);
     reconciler = new SpecReconciler(this);
     switchPlanner = new SwitchPlanner(this);
+    recoveryWarmUp = new RecoveryWarmUp(job, placements);
     halter = new JobHalter(this);
     purger = new JobPurger(job);
     leftovers = new SubmissionLeftovers(job);
@@ -341,6 +344,8 @@ public final class JobController implements AttemptListener {
     }
     if (attempt.isRunning() && !requests.hasRequest(Kind.RESTART))
       switchPlanner.handleTick(attempt, monitor.computeLagMillis());
+    if (attempt.isRunning() && switchPlanner.getTargets().isEmpty())
+      recoveryWarmUp.handleTick(attempt);
     reconciler.getUpgrade().ifPresent(upgrade -> upgrade.advanceStep(attempt));
     attempt.handleTick(servers.areServersReachable());
     getAttempt()
@@ -396,7 +401,9 @@ public final class JobController implements AttemptListener {
 
   private void startAttempt() {
     isEpochUnused = false;
-    PlacementPolicy.Assignment assignment = placements.assignTasks(switchPlanner.takePlacement());
+    Optional<Placement> warmedUp = recoveryWarmUp.takePlacement();
+    PlacementPolicy.Assignment assignment =
+        placements.assignTasks(switchPlanner.takePlacement().or(() -> warmedUp));
     AttemptController attempt =
         new AttemptController(
             job, assignment.placement(), assignment.workers(), isOutputChecked, this);

@@ -149,6 +149,11 @@ public final class WorkerRegistry {
                     && 2 * session.getOverdueTickCount() >= timeout.getTickCount());
   }
 
+  /** Returns whether {@code session} is lost in two ticks at most, unless it answers. */
+  public boolean isNearlyLost(WorkerSession session) {
+    return session.getOverdueTickCount() + 2 >= timeout.getTickCount();
+  }
+
   /** Sends a last command to the standby that has been connected for longest, if there is one. */
   public void releaseStandby(Command command) {
     for (Connection connection : standbys.keySet().stream().limit(1).toList()) {
