@@ -28,6 +28,9 @@ final class BacklogRepairTest {
       ScriptedRun.createSettings(3, 1, 3, Duration.ofMillis(500), 2000);
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+  /** A request during an outage may take effect 13 s later, and would fence the repair. */
+  private static final Duration LATE_EFFECT_TIME = Duration.ofSeconds(14);
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void completesSinkThatIsBehind(boolean hasCommit) {
@@ -47,7 +50,7 @@ final class BacklogRepairTest {
           String jobId = run.job.findLastCommit().orElseThrow().jobId();
           SimulatedCluster next = run.cluster.createCopy(true);
           run.cluster.stopNodes();
-          run.loop.sleepFor(Duration.ofSeconds(5).toNanos());
+          run.loop.sleepFor(LATE_EFFECT_TIME.toNanos());
           run.workers.forEach(lake.getService()::endOutage);
           lake.setRefusesCommits(false);
           lake.setTransactionObserver((_, _) -> {});
