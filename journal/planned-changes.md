@@ -104,3 +104,22 @@ and the parts were not measured one by one. Three more runs gave 2.36, 2.26 and 
 - A job with several sinks or a commit interval also opens new sessions.
 - A rescale holds the rows of the old and the new tasks at once. If they do not fit into three quarters of the state memory, only the tables are downloaded in advance.
 - A change of leader keeps no rows.
+
+# On 128 and 200 workers
+
+## An upgrade's pause
+
+At `bc513d5b`, an upgrade lagged 9.8 s; [recovery-warm-up.md](recovery-warm-up.md#the-serial-steps) has its steps. Sending the deployments took 1.19 s, against 25 to 80 ms in that leader's other restarts.
+The leader's collector was reading the savepoint's 1,024 roots, 500 a second on two cores. It had done so for the checkpoints of the verification too, while the savepoint took 3.2 s to save.
+
+Collections now start at most every 30 s from the verification until 5 s after the upgrade (`CollectionPause`). **The cause is inferred from the timing, and the gain is not measured**: four workers have too few roots. The cost is up to 30 s of garbage.
+
+What stands in the way of the limit is the order: verification, save, publication (0.6 s) and preparation (1.2 s), and only then the next attempt. Preparing during the publication was not built, because a sink's `prepareStreams` would run beside its open transaction.
+
+## A worker's exit
+
+A worker exited 10 s after SIGTERM, and its switch began after 5 s at the latest. On [200 workers](test-scale.md#the-third-series), most targets were then still loading, and two of six switches became rollbacks.
+It now waits for 25 s, which is within the 30 s that Kubernetes allows by default, and the switch begins after half of that. In the simulator, checkpoints of 4 s caused a rollback before and cause none now (`PlannedChangeTest`).
+The cost: while the sink is down or the lag is high, an exit takes up to 25 s.
+
+Not built: delaying the return of tasks until a rolling restart has ended. It would halve the switches, but the next group's tasks would then move to workers that have not cached them.

@@ -387,12 +387,12 @@ public final class BrokerClient implements AutoCloseable {
 
   /**
    * Passes this client to a user of {@code nextLocation}, which has the same servers and expects
-   * the cluster of {@link #endUse}. Returns false if the credentials were replaced.
+   * the cluster of {@link #endUse}. Returns false if its properties have changed.
    */
   boolean tryReassign(KafkaLocation nextLocation) throws IOException {
     location = nextLocation;
     savedClusterId = null;
-    return channelBuilder.hasCurrentCredentials();
+    return channelBuilder.hasCurrentProperties();
   }
 
   /** See {@link ClientCredentials#isTransferable}. */

@@ -19,11 +19,14 @@ import org.apache.kafka.common.config.SslConfigs;
  */
 public final class ClientCredentials {
   private final Map<String, Object> valuesByName = new HashMap<>();
+  private final Map<String, Object> allProperties;
 
   /** Must precede the creation of the client from {@code properties}. */
   public ClientCredentials(Map<String, Object> properties) {
     // This resolves the references to config.providers.
-    valuesByName.putAll(new AbstractConfig(new ConfigDef(), properties, false).originals());
+    allProperties =
+        new HashMap<>(new AbstractConfig(new ConfigDef(), properties, false).originals());
+    valuesByName.putAll(allProperties);
     valuesByName.keySet().removeIf(name -> !name.matches("(security|ssl|sasl)\\..*"));
     for (String name :
         List.of(
@@ -35,6 +38,13 @@ public final class ClientCredentials {
   /** Returns whether {@code config} now has other credentials. */
   public boolean isOutdated(KafkaLocation location, KafkaClientConfig config) throws IOException {
     return !valuesByName.equals(config.createClient(location, ClientCredentials::new).valuesByName);
+  }
+
+  /** Returns whether {@code config} still has these credentials, and all other properties too. */
+  boolean hasCurrentProperties(KafkaLocation location, KafkaClientConfig config)
+      throws IOException {
+    ClientCredentials current = config.createClient(location, ClientCredentials::new);
+    return valuesByName.equals(current.valuesByName) && allProperties.equals(current.allProperties);
   }
 
   /**

@@ -51,10 +51,10 @@ final class RenewableChannelBuilder implements ChannelBuilder {
     return true;
   }
 
-  /** Returns whether all connections have the credentials that a new client would load. */
-  boolean hasCurrentCredentials() throws IOException {
+  /** Returns whether all connections have the properties that a new client would load. */
+  boolean hasCurrentProperties() throws IOException {
     return loadedSettings.size() == 1
-        && !loadedSettings.getFirst().credentials().isOutdated(location, config);
+        && loadedSettings.getFirst().credentials().hasCurrentProperties(location, config);
   }
 
   boolean hasTransferableCredentials() {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * managed services limit their rate. It needs no closing: an unused client is closed after a
  * timeout. Thread-safe. See journal/kept-connections.md.
  *
- * <p>Invariant: a user gets only a client with its servers and its current credentials, all of
- * whose connections are to the cluster that it expects.
+ * <p>Invariant: a user gets only a client with its servers and its current properties, all of whose
+ * connections are to the cluster that it expects.
  */
 public final class ReusableClient {
   private static final long IDLE_TIMEOUT_SECONDS = 15;

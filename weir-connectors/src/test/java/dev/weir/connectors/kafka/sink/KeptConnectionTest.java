@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions and writers take over the connections of earlier ones. */
 class KeptConnectionTest {
@@ -76,9 +78,10 @@ class KeptConnectionTest {
     assertThat(countNewConnections()).isOne();
   }
 
-  @Test
-  void reconnectsAfterCredentialsHaveChanged() throws IOException {
-    Files.writeString(configFile, "security.protocol=PLAINTEXT");
+  @ParameterizedTest
+  @ValueSource(strings = {"security.protocol=PLAINTEXT", "client.id=other"})
+  void reconnectsAfterPropertiesHaveChanged(String property) throws IOException {
+    Files.writeString(configFile, property);
     output.publishInNewSession(2);
 
     assertThat(countNewConnections()).isEqualTo(2);
