@@ -37,6 +37,9 @@ public final class StoreRequests {
   /** Applies to an outage while a worker whose latest request has succeeded is untried. */
   private static final int MAX_OUTAGE_COUNT = 4;
 
+  /** After this time, a request no longer takes a part of the window. */
+  private static final int MAX_ACTIVE_TICKS = Timeouts.countTicks(Duration.ofSeconds(15));
+
   /** Covers the restart of a worker. */
   private static final int MAX_SHORTAGE_TICKS = Timeouts.countTicks(Duration.ofSeconds(30));
 
@@ -74,6 +77,7 @@ public final class StoreRequests {
     final CompletableFuture<Report.StoreReport> result = new CompletableFuture<>();
     final List<WorkerSession> runningWorkers = new ArrayList<>();
     final List<WorkerSession> failedWorkers = new ArrayList<>();
+    long sendTick;
     long hedgeTick;
 
     Request(Group group, Command.StoreCommand command) {
@@ -184,14 +188,15 @@ public final class StoreRequests {
   }
 
   public void recordUpload(Upload upload) {
-    window.recordUpload(
-        upload,
-        runningRequests.values().stream()
-            .map(request -> request.group)
-            .filter(group -> group.runningCount > StoreWindow.MIN_SIZE)
-            .mapToInt(group -> group.runningCount * group.priority.weight)
-            .max()
-            .orElse(0));
+    int usedSize = 0;
+    boolean isMinimal = true;
+    for (Group group :
+        runningRequests.values().stream().map(each -> each.group).distinct().toList()) {
+      int activeCount = countActive(group);
+      usedSize = Math.max(usedSize, activeCount * group.priority.weight);
+      isMinimal &= activeCount <= StoreWindow.MIN_SIZE;
+    }
+    window.recordUpload(upload, usedSize, isMinimal);
   }
 
   public void handleTick(Set<String> activeJobIds) {
@@ -212,7 +217,7 @@ public final class StoreRequests {
       if (!request.result.isDone()
           && tickCount >= request.hedgeTick
           && group.queue.isEmpty()
-          && (group.runningCount <= StoreWindow.MIN_SIZE || fitsIntoWindow(group)))
+          && (countActive(group) <= StoreWindow.MIN_SIZE || fitsIntoWindow(group)))
         selectWorker(request, workers.listResponsive())
             .ifPresent(worker -> sendToWorker(request, worker));
     }
@@ -250,15 +255,25 @@ public final class StoreRequests {
 
   private boolean hasRoom(Group group, int workerCount) {
     if (group.runningCount >= group.priority.requestsPerWorker * workerCount) return false;
+    if (group.priority == Priority.URGENT) return true;
+    int activeCount = countActive(group);
     // A check can take a whole core, which the uploads' time does not show.
-    if (group.priority != Priority.URGENT
-        && group.runningCount >= Math.max(StoreWindow.MAX_INITIAL_SIZE, workerCount)) return false;
-    return group.runningCount < (window.hasRunningJob() ? StoreWindow.MIN_SIZE : workerCount)
+    if (activeCount >= Math.max(StoreWindow.MAX_INITIAL_SIZE, workerCount)) return false;
+    return activeCount < (window.hasRunningJob() ? StoreWindow.MIN_SIZE : workerCount)
         || fitsIntoWindow(group);
   }
 
   private boolean fitsIntoWindow(Group group) {
-    return (group.runningCount + 1) * group.priority.weight <= window.getSize();
+    return (countActive(group) + 1) * group.priority.weight <= window.getSize();
+  }
+
+  /** Leaves out the tries of requests that are answered or seem to hang, which may never end. */
+  private int countActive(Group group) {
+    return runningRequests.values().stream()
+        .filter(request -> request.group == group && !request.result.isDone())
+        .filter(request -> tickCount - request.sendTick < MAX_ACTIVE_TICKS)
+        .mapToInt(request -> request.runningWorkers.size())
+        .sum();
   }
 
   private Optional<WorkerSession> selectWorker(Request request, List<WorkerSession> candidates) {
@@ -276,6 +291,7 @@ public final class StoreRequests {
   }
 
   private void sendToWorker(Request request, WorkerSession worker) {
+    request.sendTick = tickCount;
     request.hedgeTick =
         tickCount
             + ((long) request.group.priority.firstHedgeTicks

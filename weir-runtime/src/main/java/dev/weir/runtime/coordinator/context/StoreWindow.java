@@ -32,7 +32,7 @@ final class StoreWindow {
   private static final int BASELINE_TOLERANCE_DIVISOR = 4;
 
   private static final class JobUploads {
-    /** The median upload times of the latest checkpoints without other work. */
+    /** The median upload times of the latest checkpoints that other work has not delayed. */
     final Deque<Long> baselineMillis = new ArrayDeque<>();
 
     /** The upload time of each worker that has acknowledged {@link #checkpoint}. */
@@ -66,8 +66,8 @@ final class StoreWindow {
     if (!hasRunningJob()) size = MAX_INITIAL_SIZE;
   }
 
-  /** {@code usedSize} is the work in flight, or 0 if no window could make it less. */
-  void recordUpload(StoreRequests.Upload upload, int usedSize) {
+  /** {@code usedSize} is the work in flight. With {@code isMinimal}, no window could reduce it. */
+  void recordUpload(StoreRequests.Upload upload, int usedSize, boolean isMinimal) {
     JobUploads job = uploadsByJobId.computeIfAbsent(upload.jobId(), _ -> new JobUploads());
     if (job.checkpoint != upload.checkpoint()) job.uploadMillis.clear();
     job.checkpoint = upload.checkpoint();
@@ -77,7 +77,9 @@ final class StoreWindow {
     if (job.uploadMillis.size() != upload.workerCount()) return;
     // The slowest upload varies too much without a cause in the store.
     long millis = computeMedian(job.uploadMillis);
-    if (usedSize == 0) {
+    // Even the least work may have raised the baseline, which a faster checkpoint then disproves.
+    if (isMinimal
+        || (!job.baselineMillis.isEmpty() && millis < computeMedian(job.baselineMillis))) {
       job.baselineMillis.add(millis);
       if (job.baselineMillis.size() > BASELINE_SAMPLE_COUNT) job.baselineMillis.remove();
     }

@@ -50,6 +50,13 @@ final class StoreWindowTest {
   }
 
   @Test
+  void correctsABaselineThatWasTooHigh() {
+    for (int count = 0; count < 5; count++) recordCheckpoint(5 * IDLE_MILLIS, 0);
+    assertThat(fillWindow(size -> IDLE_MILLIS + 20L * size).subList(15, 30))
+        .allMatch(size -> size <= 21);
+  }
+
+  @Test
   void halvesOnlyOnceWhileEarlierRequestsRun() {
     intervalMillis = 10_000;
     recordCheckpoint(IDLE_MILLIS, 0);
@@ -64,8 +71,7 @@ final class StoreWindowTest {
     List<Integer> sizes = new ArrayList<>();
     while (sizes.size() < 30) {
       int size = window.getSize();
-      recordCheckpoint(
-          uploadMillisBySize.applyAsLong(size), size > StoreWindow.MIN_SIZE ? size : 0);
+      recordCheckpoint(uploadMillisBySize.applyAsLong(size), size);
       sizes.add(window.getSize());
     }
     return sizes;
@@ -78,7 +84,8 @@ final class StoreWindowTest {
       long workerMillis = millis + (worker == WORKER_COUNT ? 1000 * checkpoint : 0);
       window.recordUpload(
           new StoreRequests.Upload("job", checkpoint, WORKER_COUNT, intervalMillis, workerMillis),
-          usedSize);
+          usedSize,
+          usedSize <= StoreWindow.MIN_SIZE);
     }
   }
 }
