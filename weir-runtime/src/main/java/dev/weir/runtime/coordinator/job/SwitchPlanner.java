@@ -38,9 +38,6 @@ final class SwitchPlanner {
 
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(15);
 
-  /** The lag grows for as long as a slow worker keeps its tasks. */
-  private static final Duration SLOW_WORKER_WARM_UP_TIMEOUT = Duration.ofSeconds(2);
-
   /**
    * The placement for {@code candidates}.
    *
@@ -129,9 +126,6 @@ final class SwitchPlanner {
   private boolean isSwitchDue(AttemptController attempt, int parallelism, boolean isLagHigh) {
     List<WorkerSession> workers = attempt.getWorkers();
     if (workers.stream().anyMatch(WorkerSession::isLeavingSoon)) return true;
-    if (isLagHigh
-        && workers.stream().anyMatch(WorkerSession::isSlow)
-        && warmUpTickCount > Timeouts.countTicks(SLOW_WORKER_WARM_UP_TIMEOUT)) return true;
     return isWarm(parallelism)
         && !(isLagHigh && workers.stream().anyMatch(WorkerSession::isLeaving));
   }
