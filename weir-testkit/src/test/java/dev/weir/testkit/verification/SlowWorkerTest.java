@@ -29,6 +29,7 @@ final class SlowWorkerTest {
   /** Records for each task and second. A task can process 100, and one on a slow worker 33. */
   private static final int HIGH_RATE = 70;
 
+  private static final int MEDIUM_RATE = 18;
   private static final int LOW_RATE = 5;
 
   @Test
@@ -123,6 +124,19 @@ final class SlowWorkerTest {
           run.sleepFor(Duration.ofSeconds(20));
           assertThat(getWorker(run, "worker9").taskCount()).isZero();
           assertThat(run.getStatus().recoveries()).hasSize(2).allMatch(RecoveryStatus::isPlanned);
+        });
+  }
+
+  /** The slow worker is busy and acknowledges last, but keeps up. */
+  @Test
+  void movesNothingWhileJobWaitsForSlowSink() {
+    runJob(
+        4,
+        MEDIUM_RATE,
+        run -> {
+          run.cluster.getService("sink").setLatency(Duration.ofMillis(700));
+          throttleWorker(run, "worker2", LONG_FAULT);
+          assertNoSwitch(run);
         });
   }
 

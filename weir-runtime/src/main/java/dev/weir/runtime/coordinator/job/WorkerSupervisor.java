@@ -1,6 +1,7 @@
 package dev.weir.runtime.coordinator.job;
 
 import dev.weir.api.Durations;
+import dev.weir.runtime.checkpoint.CheckpointLog;
 import dev.weir.runtime.control.JobStatus;
 import dev.weir.runtime.coordinator.attempt.AttemptController;
 import dev.weir.runtime.coordinator.context.JobContext;
@@ -178,8 +179,10 @@ public final class WorkerSupervisor {
     List<WorkerSession> workers = attempt.getWorkers();
     // The lag of a source that tells no end offsets does not include its backlog.
     boolean isBehind = isLagHigh() || monitor.findBottleneck().isPresent();
+    // A slow worker is busy beside a slow sink too, but that sink is never idle.
     boolean isLimitedByWorkers =
-        workers.stream().anyMatch(WorkerSupervisor::hasBusyTask) || attempt.isLimitedByWorkers();
+        attempt.isLimitedByWorkers()
+            || (isSinkIdle() && workers.stream().anyMatch(WorkerSupervisor::hasBusyTask));
     long busyCount =
         workers.stream().filter(worker -> worker.isBusy() || hasBusyTask(worker)).count();
     slowWorkerCheck.handleTick(
@@ -192,6 +195,12 @@ public final class WorkerSupervisor {
             isBehind && 2 * busyCount >= workers.size(),
             placements::canRunOn,
             roundNumber -> createProbe(Resource.PROCESSOR_SHARE, roundNumber)));
+  }
+
+  /** Returns whether some sink has published the latest saved checkpoint. */
+  private boolean isSinkIdle() {
+    CheckpointLog log = job.getRecord().checkpoints();
+    return log.getPublishedNumber() >= Objects.requireNonNull(log.saved()).checkpoint();
   }
 
   private static boolean hasBusyTask(WorkerSession worker) {
