@@ -41,17 +41,17 @@ It stays. The lag is that of the slowest partition, so a checkpoint in which one
 
 ## The pace, and the size of the target
 
-At `bc513d5b`, six of thirteen attempts on 128 workers still ran into the fallback of 1 s. The first snapshots' records show which partitions were short, and each had one of three causes:
+At `bc513d5b`, six of fourteen attempts on 128 workers still ran into the fallback of 1 s. The first snapshots' records show which partitions were short, and suggest three causes:
 
 | Cause | Evidence |
 | --- | --- |
 | **The pace.** A partition may lead the slowest by 1 s of event time, and each advance is a message over two hops | After a change of leader, the largest partition had read 23,000 of about 36,000 records, and was busy for 36 ms and without credit for 66. The target was 1.5 s of input |
-| Credit | In three attempts, sources waited for 0.8 to 1.0 s |
+| Credit | In three attempts, sources waited for 0.9 to 1.0 s |
 | A worker that had just started | Its sources were busy for 0.13 to 0.25 s with 3,000 to 9,000 records, for which the median source needed 7 ms |
 
 Two changes follow from that:
 
-- **A partition ignores the pace until it has its target.** In the simulator with 128 workers, a fetch of 100 ms and a target of about 2.7 s, the first trigger came 470, 465 and 473 ms after the start before, and 307, 304 and 305 ms after. The rest is three fetches.
+- **A partition ignores the pace until it has its target.** In the simulator with 128 workers, a fetch of 100 ms and a target of about 3 s, the first trigger came 470, 465 and 473 ms after the start before, and 307, 304 and 305 ms after. The rest is three fetches.
 - **The target follows the longer of a save and a publication, not their sum.** The two overlap, so that is the time between two publications. At that size it halves the target, and with it the replay, the credit that it needs and the first publication.
   The second checkpoint used to take all the rest, up to 8.4 million rows, which would only have moved the peak. It now covers twice the first. `ReplayTargetTest` checks both sizes. **Its gain in lag was not measured by itself**: on one machine the publication is so much the longer step that the target hardly changes.
 

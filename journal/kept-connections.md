@@ -1,7 +1,7 @@
 # Kafka connections that outlive an attempt
 
 **Problem.** Each attempt opened all of its connections again, and an upgrade's preparation opened two more clients to all brokers. On 128 workers and 40 brokers (`bc513d5b`), the first 0.45 s of a fence of 2.6 s were its handshakes.
-Each reader opened two connections in sequence, the second to verify its position. The workers had their first two fetches for each reader answered a median of 0.11 to 0.25 s after the deployment, and the last after 0.4 to 0.8 s.
+Each reader opened two connections in sequence, the second to verify its position. The workers had their first two fetches for each reader answered a median of 0.11 to 0.25 s after the deployment, and the last after 0.4 to 1.7 s.
 [Earlier entries](kafka-commit-path.md#not-taken) had rejected a pool, because it saves only five round trips. At this size a round trip waits for the slowest broker.
 
 ## Options
@@ -35,4 +35,4 @@ These are the runs of [recovery-warm-up.md](recovery-warm-up.md#results), which 
 
 - **A fence is about 30 requests in sequence, and about 45 after an open transaction.** In the fence of 2.6 s, reading the aborted rows' first and last batches took 0.56 s, two look-ups 0.5 s and the abort 0.3 s. Each of those reads is evidence for the next, and none was removed.
 - A reader's second connection is idle, so it is replaced after `connections.max.idle.ms`. A reader with a fetch in flight, as on an idle partition, is not kept.
-- A new primary has no connections. Its fence took 0.8 to 0.9 s on the 128 workers, after the previous attempt's last publication.
+- A new primary has no connections, and in a switch it fences only after the previous attempt's last publication.

@@ -109,7 +109,7 @@ and the parts were not measured one by one. Three more runs gave 2.36, 2.26 and 
 
 ## An upgrade's pause
 
-At `bc513d5b`, an upgrade lagged 9.8 s; [recovery-warm-up.md](recovery-warm-up.md#the-serial-steps) has its steps. Sending the deployments took 1.19 s, against 25 to 80 ms in that leader's other restarts.
+At `bc513d5b`, an upgrade lagged 9.8 s; [recovery-warm-up.md](recovery-warm-up.md#the-serial-steps) has its steps. Sending the deployments took 1.19 s, against 24 to 83 ms in that leader's other restarts.
 The leader's collector was reading the savepoint's 1,024 roots, 500 a second on two cores. It had done so for the checkpoints of the verification too, while the savepoint took 3.2 s to save.
 
 Collections now start at most every 30 s from the verification until 5 s after the upgrade (`CollectionPause`). **The cause is inferred from the timing, and the gain is not measured**: four workers have too few roots. The cost is up to 30 s of garbage.
