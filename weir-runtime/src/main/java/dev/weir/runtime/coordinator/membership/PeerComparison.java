@@ -244,7 +244,8 @@ public final class PeerComparison {
       List<WorkerSession> attemptWorkers, Predicate<List<WorkerSession>> capacityCheck) {
     List<WorkerSession> starved =
         attemptWorkers.stream()
-            .filter(worker -> worker.isStarved() && !worker.isImpaired() && isOutlier(worker))
+            .filter(worker -> worker.isStarved() && !excludedWorkers.contains(worker))
+            .filter(this::isOutlier)
             .toList();
     if (starved.isEmpty() || !canSpareWorkers(capacityCheck, starved)) return Optional.empty();
     starved.forEach(this::excludeWorker);
