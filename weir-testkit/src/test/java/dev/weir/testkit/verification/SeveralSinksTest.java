@@ -399,8 +399,11 @@ final class SeveralSinksTest {
                           control -> control.upgradeJob(submission), Duration.ofMinutes(1)))
               .hasMessageContaining("add --drop-saved sink:accounts");
           assertThat(run.getJobStatus().lagMillis()).isLessThan(10_000);
+          long epoch = run.getJobStatus().epoch();
           upgradeJob(run, "/without", "sink:accounts");
 
+          // The savepoint may cover all readable input, before the new version is deployed.
+          run.waitForOutputAfterEpoch(epoch);
           run.waitForOutputOfReadableInput();
           assertThat(run.getJobStatus().sinks())
               .extracting(SinkStatus::name)
