@@ -12,6 +12,6 @@ An open session also reads the setting again every 3 s, so its removal opens a n
 **Rejected.** Detection cannot be complete. A commit and the record of it in ZooKeeper are two steps, and after a loss between them, Kafka's logs equal those of a job that died just before its commit.
 A record before each commit only turns that into "unknown", which would halt the job after ordinary failures of a worker and a broker. The same holds if all replicas lose their disks' newest data, which guarantees.md excludes.
 
-**Cost.** Services that refuse the setting need the flag. One `DescribeConfigs` in 3 s precedes a transaction.
+**Cost.** Services that refuse the setting need the flag. One `DescribeConfigs` in 3 s precedes a transaction, unless [a commit has renewed the check](steady-publication.md#changes).
 
 **Test.** `TopicPolicyTest.reliesOnReplicationOnlyIfTheFlagAllowsIt`, and `KafkaSinkTest.noticesRemovalOfFlushSettingWhileSessionIsOpen`.

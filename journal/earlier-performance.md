@@ -293,3 +293,16 @@ Ten times the input costs at most 3.6 times the CPU. By extrapolation, each path
 | PostgreSQL upserts of 1 and 4 million existing keys (`PostgresBenchmark`; medians of 5 alternating rounds on a busy machine): one writer | 163,000 and 123,000 |
 | The same with `writers=8` | 791,000 and 616,000 |
 | The same by a plain load and merge on 8 connections, which is not atomic | 673,000 and 446,000 |
+
+## At c4813151
+
+This table was in docs/performance.md, with its commands.
+
+| Thousand events per CPU-second | Weir | `7c68a8a9` | Flink | Target |
+| --- | --- | --- | --- | --- |
+| Live, 200,000/s, after 1 minute | 352, 345, 356 | 256, 299, 268 | 45, 56, 56 | |
+| The same after 5 minutes | 392, 392, 381 | 380, 400, 372 | | 900: **missed** |
+| Live, 1 million/s, after 1 minute | 668, 640, 690 | 550, 632, 544 | 183, 189, 193 at 5 s | 1,500: **missed** |
+| Drain | 2,120, 2,030, 2,260 | 2,030, 2,080, 1,910 | 1,060, 1,150, 1,150 | 3.3 times Flink: **missed** |
+
+The host slowed the first and third alternating run of `7c68a8a9`.

@@ -41,6 +41,23 @@ A write took 337 requests for 241 pairs of a writer and a leader. The others rep
 
 With three shards of one topic for each of four writers, change 1 alone took the median write from 139 to 105 ms, in one pair of runs. No change touches the time from written to visible; why it differs between runs is unknown.
 
+**A gain in lag is not established.** These runs used half of an otherwise idle machine with 32 vCPUs, and all output was verified. The first two columns ran at the same time, and the third, which is bc513d5b with only these changes, in turns with them and beside other benchmarks.
+
+```sh
+bin/benchmark headroom --checkout DIR --workers 12 --slow-workers 4 --cores 8 --partitions 24 --meters 1800000 --rate 120000 --warmup 14s --phase 15s --backlog 0s --seed 7
+```
+
+| | 0b59c3e9 | bc513d5b | With the changes |
+| --- | --- | --- | --- |
+| Worst steady lag, s | 2.53, 2.18, 2.47 | 2.97, 2.32, 2.27 | 2.22, 2.38, 2.21 |
+| Median steady lag, s | 1.62, 1.52, 1.52 | 1.52, 1.52, 1.51 | 1.43, 1.52, 1.47 |
+| Worst lag at the close, s | 4.37, 3.87, 3.52 | 4.51, 3.78, 3.47 | 3.82, 3.82, 3.47 |
+| Worst lag through a silent worker, s | 4.02, 3.87, 4.12 | 4.32, 3.97, 3.27 | 3.92, 4.22, 3.87 |
+| Trigger to save, median ms | 326, 301, 341 | 344, 304, 339 | 313, 316, 339 |
+| Publication, median ms | 498, 518, 476 | 509, 586, 441 | 477, 513, 476 |
+
+All ranges overlap. There, each publication waits for a broker that is paused for a third of the time, which none of the changes shortens.
+
 ## Not taken
 
 | Option | Why not |
