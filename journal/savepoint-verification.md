@@ -66,5 +66,5 @@ A wrong guess: only a job that had ended seemed to lack workers, but `weir run -
 
 On 200 workers with 8 store servers, an upgrade's lag was 12.6, 17.7 and 8.1 s, although its switch took 0.9 s. Each worker ran four checks with up to 32 small reads each, against a store that answers 1,700 requests/s.
 Checkpoint uploads queued for 4 to 9 s behind them, and each check was repeated elsewhere after 2 s. The limits were all for each worker, but the store is shared.
-At most 24 checks now run beside a job, which is under half a second of that store's work. The check of a paused job's newest tables has no such limit.
+At most 24 checks then ran beside a job, which is under half a second of that store's work; [a window](store-load.md) has replaced that limit. The check of a paused job's newest tables has no such limit.
 A limit on the reads of each check was rejected: with one read each, 200 workers would still have 800 in flight.
