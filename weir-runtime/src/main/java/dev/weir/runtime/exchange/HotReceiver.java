@@ -32,10 +32,10 @@ final class HotReceiver {
     return nowNanos - expiryNanos < 0 ? limitBytes : Long.MAX_VALUE;
   }
 
-  void recordCredit(CreditLedger.Request request, long nowNanos) {
+  void recordCredit(CreditLedger.Request request, long transientNanos, long nowNanos) {
     Credit credit = request.slowestCredit;
     long[] byteCounts = request.inFlightByteCountsByTask;
-    long standingNanos = credit.queueNanos() - credit.transientNanos();
+    long standingNanos = credit.queueNanos() - transientNanos;
     if (standingNanos < targetNanos / 2) {
       // The limit may stem from a pause of the task.
       limitBytes = Math.max(limitBytes, 2 * byteCounts[task]);

@@ -67,7 +67,7 @@ final class SendAccount {
 
   void recordCredit(CreditLedger.Request request, long nowNanos) {
     window.recordCredit(request, junction.getLedger().getSentByteCount(), nowNanos);
-    hotReceiver.recordCredit(request, nowNanos);
+    hotReceiver.recordCredit(request, window.computeTransientNanos(request), nowNanos);
     slowestTask = request.slowestCredit.slowestTask();
   }
 

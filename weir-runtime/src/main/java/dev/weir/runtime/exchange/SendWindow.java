@@ -35,6 +35,9 @@ final class SendWindow {
   /** A long transient queue makes a round trip long, so the window must grow in few of them. */
   private static final double TRANSIENT_BURST_MARGIN = 3;
 
+  /** The most target queue times that this window's bytes may add to a transient queue. */
+  private static final double MAX_OWN_TARGET_COUNT = 2;
+
   /** A drain rate is noisy, and any queue that is mistaken for a round trip grows the window. */
   private static final int DRAIN_RATE_MARGIN = 2;
 
@@ -128,7 +131,7 @@ final class SendWindow {
     if (request.sentNanos - discardNanos < 0) return;
     long delayNanos = Math.max(1, nowNanos - request.sentNanos);
     isLinkSaturated = delayNanos - request.slowestCredit.queueNanos() >= maxRoundTripNanos;
-    long transientNanos = request.slowestCredit.transientNanos();
+    long transientNanos = computeTransientNanos(request);
     long roundTripNanos =
         Math.clamp(
             delayNanos - computeOwnQueueNanos(request), 0, maxRoundTripNanos + transientNanos);
@@ -180,10 +183,27 @@ final class SendWindow {
     Credit credit = request.slowestCredit;
     long[] byteCounts = request.inFlightByteCountsByTask;
     long byteCount = Math.max(byteCounts[credit.slowestTask()], windowBytes / byteCounts.length);
-    double seconds =
-        (double) workerCount * (double) byteCount / (double) Math.max(1, credit.bytesPerSecond());
     return Math.min(
-        credit.queueNanos() - credit.transientNanos(), (long) (DRAIN_RATE_MARGIN * seconds * 1e9));
+        credit.queueNanos() - computeTransientNanos(request),
+        (long) (DRAIN_RATE_MARGIN * estimateDrainNanos(credit, byteCount)));
+  }
+
+  /**
+   * Returns the part of the slowest task's queue time that this window ignores. That is none if all
+   * workers would cause a long queue by sending it as much as this one. So the window bounds its
+   * own bursts, and a barrier waits only for a queue that no window could shorten.
+   */
+  long computeTransientNanos(CreditLedger.Request request) {
+    Credit credit = request.slowestCredit;
+    long byteCount = request.inFlightByteCountsByTask[credit.slowestTask()];
+    return estimateDrainNanos(credit, byteCount) <= MAX_OWN_TARGET_COUNT * (double) targetNanos
+        ? credit.transientNanos()
+        : 0;
+  }
+
+  /** Returns the time that the slowest task needs for {@code byteCount} bytes of each worker. */
+  private double estimateDrainNanos(Credit credit, long byteCount) {
+    return 1e9 * workerCount * (double) byteCount / (double) Math.max(1, credit.bytesPerSecond());
   }
 
   /** The extra part of the round trip lets the window of a long link grow quickly. */

@@ -245,7 +245,7 @@ final class Shuffle {
         "queue_ms",
         TimeUnit.NANOSECONDS.toMillis(request.slowestCredit.queueNanos()),
         "transient_ms",
-        TimeUnit.NANOSECONDS.toMillis(request.slowestCredit.transientNanos()),
+        TimeUnit.NANOSECONDS.toMillis(account.getWindow().computeTransientNanos(request)),
         "own_queue_ms",
         TimeUnit.NANOSECONDS.toMillis(account.getWindow().computeOwnQueueNanos(request)),
         "in_flight_bytes",

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cases in which a sender must not wait for credit. All durations are simulated. */
 class SendCreditTest {
@@ -141,6 +143,21 @@ class SendCreditTest {
         .allSatisfy(
             source -> assertThat(source.blockedNanos).isLessThan(Duration.ofMillis(400).toNanos()));
     assertThat(model.runCheckpoint()).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /** Each burst takes its task 2.8 s, which is then idle for longer. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "8, 1", "8, 8"})
+  void boundsTheQueueOfPeriodicBurstsForOneTask(int workerCount, int senderCount) {
+    ClusterModel model = createModel(workerCount, 2 * workerCount, HEAP_LIMIT_BYTES);
+    model.recordBytes = KIBIBYTE;
+    model.setCapacityPerTask(250 * senderCount);
+    for (int burst = 0; burst < 10; burst++) {
+      model.senders.subList(0, senderCount).forEach(sender -> sender.addBurst(1, 700));
+      model.runFor(Duration.ofMillis(130L * burst));
+
+      assertThat(model.runCheckpoints(7)).isLessThan(Duration.ofSeconds(1));
+    }
   }
 
   /** Worker 3 may have 256 KiB of each sender, and gets 400 KiB before task 1 returns credit. */
