@@ -23,7 +23,7 @@ During the storm's records the job processed 190,000 to 310,000 events/s of the 
 The 37 million ordinary records behind them took about 30 s, so the lag would also have fallen under the load, but this run does not show that.
 
 Sources were out of credit all the time, and the meter tasks 22 to 53% busy, with about 1,400 reads a second at the store. MinIO, its delaying proxy and PostgreSQL used six of the cores.
-The cause was not established. It fits [a burst for one task that stops all sources](time-breakdown.md), and also a lack of cores.
+A smaller run later showed [two causes](transient-queues.md): a burst for one task stopped all sources, and the store served too few reads.
 
 The checkpoints in that backlog were 15 to 30 s apart, by design. Each sample of them took 1 to 2.3 s from its trigger to its save.
 
