@@ -6,9 +6,14 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import dev.weir.api.KeyedFunction;
 import dev.weir.api.codec.Codecs;
 import dev.weir.runtime.control.ClusterStatus.WorkerStatus;
+import dev.weir.runtime.control.JobDefinition;
+import dev.weir.runtime.control.JobSettings;
 import dev.weir.runtime.control.JobStatus.RecoveryStatus;
+import dev.weir.runtime.control.JobSubmission;
+import dev.weir.testkit.simulation.SimulatedSink;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -183,6 +188,31 @@ final class SlowWorkerTest {
               .singleElement()
               .extracting(RecoveryStatus::cause, STRING)
               .startsWith("Worker worker2 is slow: its host has paused it");
+        });
+  }
+
+  @Test
+  void excludesWorkerThatHardlyRunsFromEachJob() {
+    runJob(
+        4,
+        HIGH_RATE,
+        run -> {
+          run.sinksByDirectory.put(
+              "/second", run.cluster.addSink(new SimulatedSink.Settings(1, false, 1)));
+          JobSubmission second =
+              new JobSubmission(
+                  "second",
+                  new JobDefinition("second", null, Map.of(), "/second", Map.of()),
+                  new JobSettings(4 * TASKS_PER_WORKER, 1000, 1, Map.of()),
+                  false,
+                  null);
+          run.sendRequest(control -> control.submitJob(second));
+          run.sleepFor(Duration.ofSeconds(5));
+          assertThat(getWorker(run, "worker2").taskCount()).isEqualTo(2 * TASKS_PER_WORKER);
+
+          throttleWorker(run, "worker2", LONG_FAULT, STARVING_PAUSE, STARVING_PERIOD);
+          run.sleepFor(Duration.ofSeconds(3));
+          assertThat(getWorker(run, "worker2").taskCount()).isZero();
         });
   }
 
