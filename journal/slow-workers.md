@@ -115,4 +115,5 @@ On 200 overloaded workers that each lose a varying 5 to 60%, none moved.
 - A planned switch takes its last checkpoint with the slow worker. In one run, the mark was followed by 1.5 s of warm-up and 0.6 s for that checkpoint.
 - The first 20 s of the storm above waited for many workers in turn, most of them healthy. No move helps there.
 - A container's quota and a neighbor on the same kernel are left to the probes, and so is any machine without `/proc/thread-self/schedstat`.
+- A slow worker that delays only the publication is not moved, unless it is four times slower.
 - A new leader does not know the marks, and gives slow workers their tasks back.
