@@ -76,6 +76,10 @@ In the two bad runs of "slow", tasks also moved once, so more of them were cold.
 **The draft's mistake.** Its peak was the load itself. The backlog at a job's start left a peak of seconds, and a real slowdown then tripled the window. A backlog's queues are short, so the final rule measures those.
 It also ignores queues below the target, and assumes a least peak only in proportion to a worker's links. In a model of `slow-task`, the worst alignment of five seeds fell from 2.2 to 3.7 s with the draft to 0.8 to 1.6 s. Without any rule it is 0.6 to 1.0 s, so that cost remains.
 
+**The final rule gains less on real processes, and was timed only on a busy machine.** With the fix of periodic bursts, it alternated with bc513d5b on 6 shared cores, at load averages of 32 to 55, without verification.
+The flags were `--meters 120000 --rate 30000 --workers 8 --slow-workers 2 --storm-only 7`. The worst lag was 5.0, 5.1 and 4.2 s, against 5.2, 6.7 and 5.2 s, always in the storm's first seconds. Tasks moved in one of its runs, and in all three of the others.
+Its `slow-task` and "cold" have no valid timing, and 0b59c3e9 was not compared.
+
 ## What stands in the way
 
 - **The first bursts of each worker.** No peak is known then, and a queue that has not drained yet looks like a sudden slowdown, for which the bound on alignment holds. Compiling the late path in `worker --warm-up` might remove them; it was not tried.
