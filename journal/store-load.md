@@ -31,7 +31,23 @@ It does not model MinIO's reads of whole blocks. Limits that do not shrink with 
 
 ## Results
 
-Single runs on a loaded machine, with verified output, while the changes were added. Figures are the worst lag in seconds; it is 1.6 without any step.
+bc513d5b ran alternately with bc513d5b and only these changes, on 32 otherwise idle AMD EPYC cores. The cases ran side by side, on five cores each, as `bin/benchmark small-store --cores 4` with the flags below.
+Figures are the worst lag in seconds; it is 1.6 without any step. **A star marks a run that a limit of 135 s cut off,** or whose load ended first: its output is not verified, and its figure is a lower bound.
+
+| Case | Flags | Before | After |
+| --- | --- | --- | --- |
+| Loss of a third | `--step lose,steady --duration 60s` | 7.4, 7.5, 8.1 | 4.7, 3.9, 4.7 |
+| Its reads | | 558, 592, 595 | 319, 322, 322 |
+| The refill after it | | 1.9, 2.0, 1.8 | 1.5, 1.6, 1.5 |
+| The loss, with all but the early merges | | | 6.6, 5.8, 5.4 |
+| The loss, with all but the limit on hedges | | | 5.0, 4.9, 5.0 |
+| The loss and the return | `--step lose,return --duration 75s --aged-windows 128` | 10.1\*, 8.2\*, 7.7\* | 4.9\*, 4.5\*, 3.8\* |
+| Upgrade | `--step upgrade --duration 75s` | 9.5\*, 23.5\*, 7.1\* | 4.6\*, 3.8\*, 4.7\* |
+| Savepoint of 160 MB | `--step savepoint --duration 75s --aged-windows 64` | 20.7\*, 19.2\*, 27.5\* | 4.2, 4.1\*, 3.1 |
+
+A savepoint still doubles the lag here, because even two checks take much of so small a store. The shared checks and the window were not timed apart, and no change ran on many machines.
+
+These single runs were on a loaded machine, with verified output, while the changes were added:
 
 | Build | Upgrade | Loss of a third | Their return | Restart of a sixth |
 | --- | --- | --- | --- | --- |
