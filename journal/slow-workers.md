@@ -106,7 +106,13 @@ The first two cases exercise only rule 1, and the third only rule 2.
 
 The first old run of the third case had not caught up with its cold start when the pauses began. The four cases together used the same CPU time in both commits, within their spread.
 
-In the simulator, with 512 tasks and two seeds each: on 128 workers, of which one loses 69%, one 60% and thirteen 40%, the first two moved in one switch within 10 s, and no other in 40 s.
+**The series was not repeated with the final rules,** which are stricter: 87% instead of 75%, no run-queue time, and a lag that stays high. These are single runs on shared cores:
+
+- The first case was decided after 2.5 s. Its generator fell behind, so its lag is void.
+- The second, at 100,000 events/s, was decided after 3.2 s, with a worst lag of 5.9 s against a steady 3.1 s.
+- A variant of the third was cut off before its verification. Before any pause, another worker was moved, probably because other processes shared its core. It held the only mark, so the paused worker kept its tasks for over 40 s.
+
+In the simulator, at `266f49b5`, with 512 tasks and two seeds each: on 128 workers, of which one loses 69%, one 60% and thirteen 40%, the first two moved in one switch within 10 s, and no other in 40 s.
 On 200 overloaded workers that each lose a varying 5 to 60%, none moved.
 
 ## What remains
@@ -116,4 +122,5 @@ On 200 overloaded workers that each lose a varying 5 to 60%, none moved.
 - The first 20 s of the storm above waited for many workers in turn, most of them healthy. No move helps there.
 - A container's quota and a neighbor on the same kernel are left to the probes, and so is any machine without `/proc/thread-self/schedstat`.
 - A slow worker that delays only the publication is not moved, unless it is four times slower.
+- With fewer than 16 workers only one can be marked, even if a slower one follows.
 - A new leader does not know the marks, and gives slow workers their tasks back.
