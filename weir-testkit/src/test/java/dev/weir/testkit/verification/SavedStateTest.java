@@ -240,6 +240,25 @@ final class SavedStateTest {
         });
   }
 
+  /** The workers could take 28 of the requests, none of which ends in time. */
+  @Test
+  void slowStoreGetsAtMost24ChecksBesideRunningJob() {
+    runScript(
+        new CountingCluster(new ClusterSettings(1, 7, 1, 16 << 20, DISK_BYTES, 256 << 10)),
+        _ -> {
+          rescaleJob(224);
+          List<Integer> runningCounts = observeRunningChecks();
+          for (int index = 0; index < 7; index++)
+            run.cluster.getService("objects").setReadDelay("worker" + index, Duration.ofHours(1));
+
+          var _ = startStop();
+          run.loop.waitUntil(() -> runningCounts.size() >= 24, Duration.ofMinutes(3));
+          run.sleepFor(Duration.ofSeconds(16));
+
+          assertThat(Collections.max(runningCounts)).isEqualTo(24);
+        });
+  }
+
   /** Returns a list that gets the number of running checks whenever one starts. */
   private List<Integer> observeRunningChecks() {
     AtomicInteger runningCount = new AtomicInteger();

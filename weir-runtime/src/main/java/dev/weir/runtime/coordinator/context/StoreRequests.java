@@ -256,9 +256,9 @@ public final class StoreRequests {
   private boolean hasRoom(Group group, int workerCount) {
     if (group.runningCount >= group.priority.requestsPerWorker * workerCount) return false;
     if (group.priority == Priority.URGENT) return true;
+    // A check can take a whole core, and requests that seem to hang may only be slow.
+    if (group.runningCount >= Math.max(StoreWindow.MAX_INITIAL_SIZE, workerCount)) return false;
     int activeCount = countActive(group);
-    // A check can take a whole core, which the uploads' time does not show.
-    if (activeCount >= Math.max(StoreWindow.MAX_INITIAL_SIZE, workerCount)) return false;
     return activeCount < (window.hasRunningJob() ? StoreWindow.MIN_SIZE : workerCount)
         || fitsIntoWindow(group);
   }
