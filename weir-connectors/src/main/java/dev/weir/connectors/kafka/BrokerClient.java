@@ -58,6 +58,10 @@ public final class BrokerClient implements AutoCloseable {
   private static final int MAX_RESPONSE_BYTES = 256 << 20;
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
   private static final long STALE_POLL_MILLIS = 100;
+
+  /** A firewall may have dropped an earlier user's connection, where a new one would work. */
+  private static final long INHERITED_TIMEOUT_MILLIS = 1_000;
+
   private static final MonotonicTime TIME = MonotonicTime.INSTANCE;
 
   /** The logger of the runtime's timeline, which a connector cannot reference. */
@@ -71,6 +75,10 @@ public final class BrokerClient implements AutoCloseable {
     final SendQueueMonitor sendQueue = new SendQueueMonitor();
     boolean wasOpened;
     boolean isInBackoff;
+
+    /** Whether an earlier user has opened it, and nothing has been answered since. */
+    boolean isInherited;
+
     long lastResponseMillis;
 
     /** The {@link #countConnections} at which the cluster id was last found right, or -1. */
@@ -84,6 +92,12 @@ public final class BrokerClient implements AutoCloseable {
 
     Connection(Node node) {
       this.node = node;
+    }
+
+    long computeDeadlineMillis(PendingResponse<?> sent) {
+      return isInherited
+          ? Math.min(sent.getDeadlineMillis(), sent.getProgressMillis() + INHERITED_TIMEOUT_MILLIS)
+          : sent.getDeadlineMillis();
     }
 
     void restartTimeouts(long nowMillis) {
@@ -392,6 +406,9 @@ public final class BrokerClient implements AutoCloseable {
   boolean tryReassign(KafkaLocation nextLocation) throws IOException {
     location = nextLocation;
     savedClusterId = null;
+    for (Connection connection : connectionsByAddress.values())
+      connection.isInherited =
+          connection.wasOpened && !networkClient.connectionFailed(connection.node);
     return channelBuilder.hasCurrentProperties();
   }
 
@@ -496,7 +513,8 @@ public final class BrokerClient implements AutoCloseable {
   private void expireSentRequests() throws IOException {
     for (Connection connection : connectionsByAddress.values()) {
       if (connection.sentRequests.stream()
-          .noneMatch(pending -> pending.getDeadlineMillis() <= lastPollMillis)) continue;
+          .noneMatch(pending -> connection.computeDeadlineMillis(pending) <= lastPollMillis))
+        continue;
       IOException failure = createTimeout(connection.node);
       connection.sentRequests.forEach(pending -> pending.setFailure(failure));
       closeConnection(connection, failure);
@@ -537,13 +555,16 @@ public final class BrokerClient implements AutoCloseable {
         connection.isInBackoff = backoffMillis > 0;
         if (connection.isInBackoff) return Math.min(backoffMillis, remainingMillis);
         connection.lastResponseMillis = nowMillis;
+        connection.isInherited = false;
       }
       connection.wasOpened = true;
       if (networkClient.connectionFailed(node))
         connection.earlierRefusal = networkClient.authenticationException(node);
       if (networkClient.ready(node, nowMillis)) {
-        if (pending.request.apiKey() != ApiKeys.METADATA
-            && connection.verifiedConnectionCount != countConnections(node)) {
+        // A write needs its whole timeout, so a query first shows that the connection is alive.
+        if ((pending.request.apiKey() != ApiKeys.METADATA
+                && connection.verifiedConnectionCount != countConnections(node))
+            || (pending.request.apiKey() == ApiKeys.PRODUCE && connection.isInherited)) {
           if (!connection.sentRequests.isEmpty()) return remainingMillis;
           connection.unsentRequests.addFirst(pending.createClusterIdQuery());
           continue;
@@ -572,6 +593,7 @@ public final class BrokerClient implements AutoCloseable {
       Connection connection, PendingResponse<?> pending, ClientResponse response) {
     completionCount++;
     connection.sentRequests.remove(pending);
+    connection.isInherited = false;
     if (pending.isDone()) return; // It has expired.
     if (response.hasResponse()) {
       connection.lastResponseMillis = TIME.milliseconds();

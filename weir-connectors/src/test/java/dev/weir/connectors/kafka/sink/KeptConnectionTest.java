@@ -3,9 +3,11 @@ package dev.weir.connectors.kafka.sink;
 import static dev.weir.connectors.kafka.sink.TestOutput.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeout;
 
 import dev.weir.api.sink.SinkSession;
 import dev.weir.api.sink.SinkTransaction;
+import dev.weir.connectors.kafka.sink.client.RetryingClient;
 import dev.weir.servers.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,6 +87,18 @@ class KeptConnectionTest {
     output.publishInNewSession(2);
 
     assertThat(countNewConnections()).isEqualTo(2);
+  }
+
+  /** The limit is below the timeout of a request on a connection of the session's own. */
+  @Test
+  void replacesKeptConnectionThatDoesNotAnswer() throws Exception {
+    var heldRequest = proxy.injectFault(ApiKeys.METADATA, RequestProxy.Fault.HOLD_REQUEST);
+    try {
+      assertTimeout(RetryingClient.REQUEST_TIMEOUT, () -> output.openSession(2).close());
+      assertThat(heldRequest).isDone();
+    } finally {
+      proxy.disconnectHeldClients();
+    }
   }
 
   @Test
