@@ -126,9 +126,7 @@ public final class WorkerSupervisor {
 
     PeerComparison processors = Objects.requireNonNull(comparisons.get(Resource.PROCESSOR));
     Optional<String> starvation =
-        isDelayed()
-            ? processors.excludeStarvedWorkers(attempt.getWorkers(), placements::canRunOn)
-            : Optional.empty();
+        processors.excludeStarvedWorkers(attempt.getWorkers(), isDelayed(), placements::canRunOn);
     if (starvation.isPresent()) {
       shareExclusions(processors);
       return starvation;

@@ -238,14 +238,17 @@ public final class PeerComparison {
 
   /**
    * Excludes the workers of the attempt that are starved while most others are not. That needs no
-   * probe, because they have measured their pauses. Returns why the attempt must restart.
+   * probe, because they have measured their pauses. A job that is not delayed yet leaves only those
+   * that another job has excluded. Returns why the attempt must restart.
    */
   public Optional<String> excludeStarvedWorkers(
-      List<WorkerSession> attemptWorkers, Predicate<List<WorkerSession>> capacityCheck) {
+      List<WorkerSession> attemptWorkers,
+      boolean isDelayed,
+      Predicate<List<WorkerSession>> capacityCheck) {
     List<WorkerSession> starved =
         attemptWorkers.stream()
             .filter(worker -> worker.isStarved() && !excludedWorkers.contains(worker))
-            .filter(this::isOutlier)
+            .filter(worker -> (isDelayed || worker.isImpaired()) && isOutlier(worker))
             .toList();
     if (starved.isEmpty() || !canSpareWorkers(capacityCheck, starved)) return Optional.empty();
     starved.forEach(this::excludeWorker);
