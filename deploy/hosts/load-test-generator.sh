@@ -57,9 +57,10 @@ generate_segment() {
     --shard "$(find_host_index "${GENERATOR_HOSTS[@]}")" --shards "${#GENERATOR_HOSTS[@]}"
 }
 
+# A segment has at most one storm, so each close ends one.
 list_segment_ends() {
   local close_seconds
-  for close_seconds in $(list_action_seconds close | head -n -1); do echo $((close_seconds + ROUND_SECONDS)); done
+  for close_seconds in $(list_action_seconds close); do echo $((close_seconds + ROUND_SECONDS)); done
   [[ -z $drain_seconds ]] || printf '%s\n' "$backlog_start_seconds" "$drain_seconds"
   echo "$END_SECONDS"
 }
