@@ -105,3 +105,60 @@ About 130 fixes have added checks to each checkpoint, a full read to each savepo
 
 Each phase waits for the slowest of these machines, and the store saturates only under all workers, so one machine does not answer that. The storm needs 72 hours of history, so `deploy/hosts/three-days.conf` imports no more.
 Each shape runs once before the changes, with one result for each case, and once after them, with three.
+
+## The answer, at bc513d5b and 203bead4
+
+Both runs had 105 GiB of state, 40 brokers and 32 mirrored store servers. `weir verify` accepted 579 commits, 1,448,983,431 records and 1,498,069,174 rows of the first, and 1,598 commits, 4,537,259,029 records and 4,629,735,052 rows of the second.
+The generators kept their pace. [time-breakdown.md](time-breakdown.md#three-days-of-state-at-bc513d5b-and-203bead4) has the causes.
+
+| Worst lag, s | Full state, earlier versions | bc513d5b, once each | 203bead4 | Target |
+| --- | --- | --- | --- | --- |
+| Backfill just after a loss | 33.2, 31.6 | 14.7, in 180 s | 5.0, 3.6 | 8 |
+| Silent worker | 8.7 to 12.1 | 6.9 | 5.0, 4.3, 4.3 | 6 |
+| Silent leader | 8.7 | 8.6 | 6.2, 6.9, 4.5 | 6: **missed twice** |
+| Upgrade | 9.1 | 9.8 | 4.4, 5.2, 5.3 | 5: **missed twice** |
+| Rolling restart, 16 workers every 40 s | 11.1 | 10.3, for 48 | 4.5, 4.1, 3.6, for 32 each | 5 |
+| Steady | 3.1 | 8.9, with two slow workers; 2.4 in calm phases | 2.7, 3.9, 2.9 | 2.2: **missed** |
+| First minute, with empty caches | 9.1 | 7.3 | 5.0 | 2.2: **missed** |
+| Close | 6.0 | 4.8 | 5.6, 6.3, 5.2 | 5: **missed** |
+| A store server is frozen for 12 s, while the caches fill | | 17.2 | Not run | 8: **missed** |
+
+**What this does not show.**
+
+- **The gains are not those of the changes alone.** The runs had different machines. Hosts withheld 6 to 8% of the workers' time in the first, and single workers lost over 80%; in the second they withheld 4 to 5%.
+  The first run moved or excluded six slow workers, and the second none, so the new rules for those did not act. The first column has twelve times the state, and a refill that is twelve times as long.
+- **The second of three storms was never written.** The generator's last segment spanned two storms, and kept the later one. Its phase had 2.0 million events/s instead of 4.0, which showed only after the run. A rehearsal with one storm had passed.
+- **The close became slower,** if one result may be compared with three. Its cause was not looked up. After each close the load skips 7 minutes of event time, so each upgrade also met that jump.
+- **Faults followed each other within 13 to 17 s,** and each upgrade's verification ran through the following restart, loss and half of the storm. Silent workers kept their disks, but stayed away until the next restart.
+- 203bead4 lacks four later corrections: the bound on a sender's own bursts, the upper limit of slow store requests, the short timeout of a kept Kafka connection, and the exclusion for a second job. [The run on 200 workers](test-scale.md#the-fourth-series) has the first three.
+
+| Step | bc513d5b | 203bead4 |
+| --- | --- | --- |
+| Submission: copy and verification of 103 GiB | 218 s | 174 s |
+| `weir upgrade` | 33 s | 16, 20, 21 s |
+| Verification beside the job | 1.1 GB/s, with no input | 0.4 GB/s under load; about 5 minutes |
+
+At that rate, 1.33 TB would take 55 minutes on these 32 servers. `weir verify` took 2.5 minutes on a typical worker after the first run and 4.5 after the second. Over a minute of that is the scan of the imported bills, which every shard reads whole.
+Two slow machines needed over 5 minutes after the first, while all others waited; the second time, idle machines repeated the shards of the 20 slowest.
+
+### One worker's full density
+
+One two-core worker at 203bead4 had 234,375 meters with 3,360 windows each, 9.8 GiB, at 15,600 events/s. Six mirrored store servers also ran the three brokers. Each step ran once, and `weir verify` accepted the job's 826 commits and 10,653,471 records.
+
+| Step | Seconds | MB/s | Worst lag, s; 1.8 without it |
+| --- | --- | --- | --- |
+| Submission from the import | 135 | 78 | |
+| `weir savepoint` | 59 | 178 | 1.7 |
+| First `weir backup`, to the same servers | 381 | 28 | 1.8 |
+| `weir stop` | 61 | 173 | |
+| `weir restore`, on an empty disk | 137 | 77 | |
+
+The restored job published 4 s later, and had read its 6 minutes of backlog within 30 s. Its output was not verified. Why the backup is three times as slow as the other copies was not looked up.
+
+### A real power loss of the brokers
+
+Three one-core brokers ran a job of bc513d5b at 40,000 events/s, with default flags. The input topic had `flush.messages=1`; Kafka's own topics did not.
+All three lost their unsynced writes together five times, a minute or more apart, and one alone once. Each started again 2 s later.
+
+`weir verify` accepted all 350 commits, 18,780,708 records and 18,601,069 rows, and the job never halted. Twice Kafka's transaction log had lost the last transaction; Weir aborted one and committed the other. The lag reached 16 to 28 s, and 6 s for the single broker.
+Unsynced input and output topics were not tried.

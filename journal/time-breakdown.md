@@ -191,3 +191,53 @@ The median steady writer takes 0.15 s for 2 million rows, against 0.4 s for 3.3 
   While the job was behind, checkpoints grew to 5 to 7 s apart.
 - **The first trigger still waited 1.0 s** after the silent worker's restore, and 0.5 s after those of the other two faults. The longer listen queue did not remove that wait, and its cause here is unknown.
 - **The drain waits for credit.** Sources had none for 44% of the time, while the workers were 53% idle and the brokers 54%. The late credits were spread over many tasks, with a median of 0.5 s in their queues.
+
+## Three days of state, at bc513d5b and 203bead4
+
+[production-shape.md](production-shape.md#the-answer-at-bc513d5b-and-203bead4) describes both runs, before and after the changes to [credit](transient-queues.md), [the store's load](store-load.md), [recovery](recovery-warm-up.md) and [publication](steady-publication.md).
+Their machines differ, so a gain of a few tenths of a second proves nothing. The plain clients were not repeated, and the limits are those above.
+
+| | Before, s | After, s | Limit, s |
+| --- | --- | --- | --- |
+| Steady checkpoint, trigger to publication; medians | 1.72 | 1.21, 1.73, 1.28 | 0.46 |
+| Backfill checkpoint of 4 million rows; medians | 1.39 | 1.34, 1.37 | 0.9 |
+| Silent worker, to the first new publication | 4.6 | 3.3, 3.1, 3.1 | 2.6 |
+| Silent leader, to the first new publication | 7.1 | 5.2, 5.5, 3.4 | 2.6 |
+
+| Milliseconds since the trigger: 50%, 90%, last; medians | Steady before, 21 checkpoints | Steady after, the third 30 | Backfill before, 189 | Backfill after, the first 307 |
+| --- | --- | --- | --- | --- |
+| Trigger received | 2, 5, 47 | 2, 4, 27 | 2, 4, 31 | 2, 4, 22 |
+| Meters aligned | 101, 143, 260 | 64, 77, 133 | 79, 95, 192 | 58, 78, 166 |
+| Meters copied | 120, 189, 337 | 73, 99, 161 | 90, 116, 241 | 68, 97, 201 |
+| Feeders aligned and copied | 315, 346, 396 | 170, 188, 200 | 223, 239, 277 | 198, 209, 241 |
+| Uploaded | 413, 552, 690 | 266, 343, 446 | 320, 436, 618 | 300, 387, 499 |
+| Saved | 734 | 510 | 682 | 564 |
+| Shards written | 897, 1,009, 1,359 | 592, 763, 938 | 835, 935, 1,096 | 700, 803, 992 |
+| Committed | 1,721 | 1,283 | 1,390 | 1,335 |
+| The slowest checkpoint's commit | 7,502 | 1,960 | 3,192 | 2,566 |
+| Store `PUT`: median, slowest 1% | 72, 391 | 87, 277 | 72, 343 | 87, 248 |
+| Kafka produce: median, slowest 1% | 38, 254 | 59, 355 | 34, 238 | 61, 294 |
+| Sources without credit | 5% | 0% | 8% | 2% |
+| Workers: Weir, kernel and tunnel, disk, withheld, waiting, in percent | 13, 10, 0, 6, 71 | 9, 9, 0, 4, 78 | 11, 10, 0, 8, 71 | 11, 10, 0, 4, 75 |
+
+Shared leaders made the produce requests half as many and larger, so their times do not compare.
+
+| Milliseconds since the decision | Silent worker before | After | Silent leader before | After | Upgrade before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| Last answer, or new term | -1,485 | -1,235, -1,493, -1,242 | 1,341 | 1,350, 1,303, 1,325 | | |
+| Deployed | 56 | 60, 64, 56 | 1,792 | 2,076, 1,507, 1,488 | 2,353 | 664, 657, 504 |
+| Restored | 616 | 309, 235, 190 | 3,695 | 2,448, 1,882, 1,878 | 2,820 | 961, 947, 792 |
+| Sink fenced | 462 | 603, 624, 818 | 2,625 | 3,734, 2,633, 2,195 | 3,453 | 1,233, 1,341, 1,342 |
+| First trigger | 1,617 | 603, 438, 451 | 4,704 | 2,763, 2,644, 2,190 | 3,819 | 1,421, 1,381, 1,383 |
+| It is saved | 2,350 | 1,418, 1,046, 967 | 6,423 | 3,841, 3,908, 2,709 | 4,965 | 2,086, 2,390, 2,131 |
+
+The wait before the first trigger, 1.0 s each time before, was 0.2 to 0.3 s after a silent worker, and 0.3 to 0.8 s otherwise.
+
+### What stands in the way
+
+- **Steady lag is one interval plus the time to the commit,** so 2.2 s needs every commit within 1.2 s. The median already takes that. The second half is the brokers': the last writer waited for a broker whose host withheld 41 to 70% of its time in most checkpoints.
+  In the phase that lagged 3.9 s, one such broker was last in 20 of 24. The commit then takes another 0.3 to 0.5 s. Weir cannot move a partition's replicas away from a slow broker.
+- **The first half waits for the slowest worker,** which was again one with 40 to 60% withheld and the median work. It ends each stage 60 to 100 ms after the 90%. No rule moves it, because the job is not behind.
+- **After a silent leader, the fence is last.** It took 1.7, 1.1 and 0.7 s after the deployment, and a checkpoint that was saved before the fault waited for it. It is 30 to 45 [requests in sequence](kept-connections.md).
+- **An upgrade is serial.** From the savepoint's trigger to the next version's first one, 2.5 to 3.1 s pass, and that checkpoint needs another 1.6 s or so.
+- **The first minute** peaked 7 s after the load began, in JVMs that had processed only one round. Later in that minute the lag was 2.0 to 2.7 s, although the caches were still filling. The share of the JIT was not isolated.
