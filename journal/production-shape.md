@@ -118,7 +118,7 @@ The generators kept their pace. [time-breakdown.md](time-breakdown.md#three-days
 | Silent leader | 8.7 | 8.6 | 6.2, 6.9, 4.5 | 6: **missed twice** |
 | Upgrade | 9.1 | 9.8 | 4.4, 5.2, 5.3 | 5: **missed twice** |
 | Rolling restart, 16 workers every 40 s | 11.1 | 10.3, for 48 | 4.5, 4.1, 3.6, for 32 each | 5 |
-| Steady | 3.1 | 8.9, with two slow workers; 2.4 in calm phases | 2.7, 3.9, 2.9 | 2.2: **missed** |
+| Steady | 3.1 | 8.9, with two slow workers; about 2.4 in calm phases | 2.7, 3.9, 2.9 | 2.2: **missed** |
 | First minute, with empty caches | 9.1 | 7.3 | 5.0 | 2.2: **missed** |
 | Close | 6.0 | 4.8 | 5.6, 6.3, 5.2 | 5: **missed** |
 | A store server is frozen for 12 s, while the caches fill | | 17.2 | Not run | 8: **missed** |

@@ -218,9 +218,9 @@ Their machines differ, so a gain of a few tenths of a second proves nothing. The
 | Store `PUT`: median, slowest 1% | 72, 391 | 87, 277 | 72, 343 | 87, 248 |
 | Kafka produce: median, slowest 1% | 38, 254 | 59, 355 | 34, 238 | 61, 294 |
 | Sources without credit | 5% | 0% | 8% | 2% |
-| Workers: Weir, kernel and tunnel, disk, withheld, waiting, in percent | 13, 10, 0, 6, 71 | 9, 9, 0, 4, 78 | 11, 10, 0, 8, 71 | 11, 10, 0, 4, 75 |
+| Workers: Weir, kernel and tunnel, disk, withheld, waiting, in percent | 13, 10, 0, 6, 71 | 8, 9, 0, 4, 78 | 12, 10, 0, 8, 71 | 11, 10, 0, 4, 75 |
 
-Shared leaders made the produce requests half as many and larger, so their times do not compare.
+With shared leaders, a checkpoint has 40 to 60% fewer produce requests, so their times do not compare.
 
 | Milliseconds since the decision | Silent worker before | After | Silent leader before | After | Upgrade before | After |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -237,7 +237,7 @@ The wait before the first trigger, 1.0 s each time before, was 0.2 to 0.3 s afte
 
 - **Steady lag is one interval plus the time to the commit,** so 2.2 s needs every commit within 1.2 s. The median already takes that. The second half is the brokers': the last writer waited for a broker whose host withheld 41 to 70% of its time in most checkpoints.
   In the phase that lagged 3.9 s, one such broker was last in 20 of 24. The commit then takes another 0.3 to 0.5 s. Weir cannot move a partition's replicas away from a slow broker.
-- **The first half waits for the slowest worker,** which was again one with 40 to 60% withheld and the median work. It ends each stage 60 to 100 ms after the 90%. No rule moves it, because the job is not behind.
+- **The first half waits for the slowest worker,** which was again one with 40 to 60% withheld and the median work. It aligns, copies and uploads 55 to 100 ms after the 90%. No rule moves it, because the job is not behind.
 - **After a silent leader, the fence is last.** It took 1.7, 1.1 and 0.7 s after the deployment, and a checkpoint that was saved before the fault waited for it. It is 30 to 45 [requests in sequence](kept-connections.md).
 - **An upgrade is serial.** From the savepoint's trigger to the next version's first one, 2.5 to 3.1 s pass, and that checkpoint needs another 1.6 s or so.
-- **The first minute** peaked 7 s after the load began, in JVMs that had processed only one round. Later in that minute the lag was 2.0 to 2.7 s, although the caches were still filling. The share of the JIT was not isolated.
+- **The first minute** peaked about 10 s after the load began, in JVMs that had processed only one round. Later in that minute the lag was 2.0 to 2.7 s, although the caches were still filling. The share of the JIT was not isolated.
