@@ -63,3 +63,22 @@ That wins back about a third of the cost, and **30% remain**. The second parse i
 ### The opening batch
 
 Commit 7cf6530d had no proven gain. It needed no revert: ccbe2dfb had [measured and removed it](slow-broker.md#results) before 0b59c3e9.
+
+## With the changes for lag, at c70ffe53
+
+The versions alternated on a machine with 32 AMD EPYC vCPUs and no other work, and all output was verified. The commands are those above, but `live` measured 25 s.
+The drain ran alone. `live` had 7 vCPUs, beside [the two failure loads](recovery-warm-up.md#against-0b59c3e9) of the same version on the others.
+
+| Meter job | 0b59c3e9 | c70ffe53 |
+| --- | --- | --- |
+| Drain: thousand events per CPU-second | 1,506, 2,176, 1,483 | 2,056, 1,521, 2,145 |
+| Its wall time, s | 18.5, 12.6, 18.6 | 14.0, 17.5, 13.2 |
+| **Live: thousand events per CPU-second** | 288, 291, 301 | **263, 251, 278** |
+| Its median lag, s | 0.81, 0.77, 0.77 | 0.82, 0.82, 0.81 |
+| Its worst lag, s | 1.71, 1.41, 1.47 | 1.71, 1.47, 1.37 |
+| Seconds that all vCPUs together waited for the host, in all four benchmarks | 104, 83, 144 | 32, 119, 1 |
+
+**The drain's cost is still not settled.** Each version had runs near 1,500 and near 2,100, and the slow ones were those with the longest waits for the host. The best runs differ by 1.4%. The medians do not show a gain.
+
+**A live load processes 8 to 14% fewer events per CPU-second,** and the ranges are apart, although 0b59c3e9 waited longer for the host in two pairs. At bc513d5b the cost was 2 to 7%.
+The cause was not profiled. The failure loads' CPU time shows no such cost: 49, 52 and 44 s against 45, 52 and 44 s for the light one, and 106, 113 and 100 s against 98, 108 and 94 s for the heavy one.

@@ -60,3 +60,18 @@ bin/benchmark failure --skew 0.01 --dirty 0.02 --warmup 8s --close-after 800s --
 
 **The heavy load's silent leader did not improve.** The signal comes at a random time, and the last published checkpoint was 0.8 to 1.0 s old in the old runs, and 1.1 to 1.2 s in the new ones. The first publication came 2.38 to 2.47 s after the fault before, and 2.29 to 2.33 s now.
 With four workers the fence is the longest step, which it is not on 128.
+
+### Against 0b59c3e9
+
+The same commands ran with `--checkout` for 0b59c3e9 and c70ffe53, in three alternating runs. The light load had 9 vCPUs and the heavy one 16, beside [a live load](cost-of-the-loss-fixes.md#with-the-changes-for-lag-at-c70ffe53) of the same version.
+All output was verified, and each run had two recoveries and one planned restart.
+
+| Worst lag, s | Light, `0b59c3e9` | Light, `c70ffe53` | Heavy, `0b59c3e9` | Heavy, `c70ffe53` |
+| --- | --- | --- | --- | --- |
+| Steady | 2.10, 2.56, 1.76 | 1.81, 1.99, 1.71 | 1.65, 2.06, 1.68 | 1.75, 1.70, 1.59 |
+| Silent worker | 3.86, 4.06, 3.56 | 3.51, 3.84, 3.41 | 3.49, 3.60, 3.45 | 2.95, 3.46, 3.14 |
+| Silent leader | 4.76, 3.46, 3.23 | 3.28, 3.31, 3.21 | 3.75, 3.70, 3.49 | 3.54, **4.15**, 3.49 |
+| Upgrade | 3.66, 3.96, 3.31 | 2.83, 3.33, 2.96 | 2.40, 2.15, 1.98 | 1.65, 1.70, 1.79 |
+
+The silent worker and the upgrade are better in every pair, but only the ranges of the heavy load's upgrade are apart. The heavy load's silent leader again did not improve.
+The host's delays favor the new version: all vCPUs together waited 104, 83 and 144 s in the old runs, and 32, 119 and 1 s in the new ones. Those totals include a drain before each run.

@@ -76,9 +76,28 @@ In the two bad runs of "slow", tasks also moved once, so more of them were cold.
 **The draft's mistake.** Its peak was the load itself. The backlog at a job's start left a peak of seconds, and a real slowdown then tripled the window. A backlog's queues are short, so the final rule measures those.
 It also ignores queues below the target, and assumes a least peak only in proportion to a worker's links. In a model of `slow-task`, the worst alignment of five seeds fell from 2.2 to 3.7 s with the draft to 0.8 to 1.6 s. Without any rule it is 0.6 to 1.0 s, so that cost remains.
 
-**The final rule gains less on real processes, and was timed only on a busy machine.** With the fix of periodic bursts, it alternated with bc513d5b on 6 shared cores, at load averages of 32 to 55, without verification.
+**The final rule was first timed on a busy machine.** With the fix of periodic bursts, it alternated with bc513d5b on 6 shared cores, at load averages of 32 to 55, without verification.
 The flags were `--meters 120000 --rate 30000 --workers 8 --slow-workers 2 --storm-only 7`. The worst lag was 5.0, 5.1 and 4.2 s, against 5.2, 6.7 and 5.2 s, always in the storm's first seconds. Tasks moved in one of its runs, and in all three of the others.
-Its `slow-task` and "cold" have no valid timing, and 0b59c3e9 was not compared.
+Its `slow-task` has no valid timing.
+
+### The final rule, at c70ffe53
+
+The two storms above ran again, with a warm-up of 20 s, on a machine with 32 AMD EPYC vCPUs and no other work. The versions alternated, and all 18 runs were verified.
+Three ran at once: "slow" twice on 8 vCPUs each, and "cold" on 16 instead of 20. For 0b59c3e9, the newer script and its `LinkProxy` ran in that checkout. 6d0bfa0e is the rule's parent.
+
+| Lag, s | Earlier version | Its runs | c70ffe53 |
+| --- | --- | --- | --- |
+| Slow: worst | 0b59c3e9 | 5.0, 2.1, 10.6 | 3.9, 2.9, 6.2 |
+| Slow: median | 0b59c3e9 | 1.2, 1.3, 1.6 | 1.4, 1.4, 1.4 |
+| The second "slow": worst | 6d0bfa0e | 6.3, 3.4, 9.2 | 3.0, 2.2, 3.8 |
+| The second "slow": median | 6d0bfa0e | 1.3, 1.3, 1.7 | 1.3, 1.4, 1.4 |
+| Cold: worst | 0b59c3e9 | 19.9, 13.9, 33.2 | 6.5, **23.7**, 13.6 |
+| Cold: median | 0b59c3e9 | 11.8, 8.5, 18.5 | 1.5, 11.4, 6.9 |
+| Seconds that all vCPUs together waited for the host | Both | 2, 1, 188 | 1, 84, 54 |
+
+The worst lag is lower in seven of nine pairs, but **all ranges overlap, so no gain is established.** Each version's worst runs were those in which the host delayed the vCPUs.
+"Cold" exceeded 8 s in two of three runs. In "slow", the job had an epoch beyond the loss's in two runs of 0b59c3e9, in all three of 6d0bfa0e, and in one of the six of c70ffe53.
+The comparison with 6d0bfa0e does not isolate the rule: c70ffe53 also has later changes to slow workers, recovery and store requests.
 
 ## What stands in the way
 
@@ -86,4 +105,4 @@ Its `slow-task` and "cold" have no valid timing, and 0b59c3e9 was not compared.
 - **Without a disk cache, the reads bound the storm.** "Cold" needs 1,770 reads a second. They rose to 1,400 to 1,800, while their mean latency rose from 27 ms to between 65 and 140 ms.
   MinIO and the delaying proxy used 1.6 cores for about 600 reads a second and the checkpoints, so the 3,500 of the full `benchmarks/catch-up` may need 9 cores. Whether one of them also has a serial limit is not known. Only a cache that holds the 72 hours, or tables sorted by key, would avoid those reads.
 - **One read that takes 3 s,** as from a frozen store server, still stops all sources. Its task holds a barrier, so the credit requests of the next shuffle wait behind that barrier too, and no task reports that wait as its queue. That follows from the code; no change was tried.
-- **A drain** was not measured with this rule. Its tasks are mostly busy, so little should change.
+- **A drain** shows [no change beyond a large noise](cost-of-the-loss-fixes.md#with-the-changes-for-lag-at-c70ffe53). A live load costs more CPU time than at 0b59c3e9; this rule's share was not measured.
