@@ -126,3 +126,46 @@ No recovery was without a fault or a command. The closes, the backfills, the fro
 | Rolling restart | 94 of 108 and all of 98 targets had not loaded their tasks after the 5 s of a warm-up. Two of the six switches had not ended when their workers exited 10 s after SIGTERM, so they became rollbacks | |
 
 **A wrong guess:** the import of 30 GB was expected to take one minute, as its 2,500 CPU-seconds suggest. Its build step took over 8, because 512 ranges each read from the rows of 200 shards, and the eight store servers were the limit. Fewer shards would have been faster.
+
+## The fourth series
+
+One run at 232493b1 has the changes to [the store's load](store-load.md), [slow workers](slow-workers.md) and [recovery](recovery-warm-up.md). [docs/capacity.md](../docs/capacity.md#200-one-core-workers) has its table.
+`weir verify` accepted 887 commits, 181,899,808 records and 192,089,297 rows. The generator's segments took 107, 269 and 509 s for 105, 270 and 510. Each recovery had a fault or a command, and each of the restarts' 11 departures was a planned switch.
+
+| Worst lag, s | Third series | Fourth series | Target |
+| --- | --- | --- | --- |
+| Upgrade | 17.7, 8.1 | 3.1, 5.9, 5.3 | 5: **missed twice** |
+| Rolling restart | 17.2 | 4.1, 5.0, 3.5 | 5 |
+| A third of the workers | 9.2, 11.1, 20.9 | 5.3, 5.6, 6.1 | 8 |
+| A worker runs 5% of the time | 6.3, 4.2, 7.0 | 3.5, 3.7, 5.0 | 5 |
+| Frozen store server | 5.8, 2.4, 2.5 | 8.2, 8.0, 8.3 | 5: **missed** |
+| Close | 2.7, 2.7, 2.3 | 2.9, 2.8, 3.4 | 2.5: **missed** |
+| Silent worker; silent leader | 5.3, 4.9, 5.0; 6.9, 5.8, 4.8 | Not run | 5 |
+| Backfill of 30 s; rescale | 3.0, 3.4, 3.1; 4.6, 4.9 | Not run | 5 |
+
+**The conditions were easier, so the gains are not those of the changes alone.** This shape did not run just before them; `bin/benchmark small-store` has the only like-for-like figures.
+
+- The store's servers had two cores, and sent up to 71 MB/s each on average. Those of earlier series carried about 27.
+- Each restart covered a third of the workers, 17 every 25 s, which is twice the specified pace. The third series restarted all, 34 every 18 s.
+- A lost third returned after 30 s instead of 17, with its disks, and no loss followed another.
+- The workers were two-core machines with one core offline and 8 GiB. Hosts withheld only 2 to 3% of their time.
+
+| Milliseconds since the trigger: 50%, 90%, last | Steady, median of 15 | Slowest with a frozen store server |
+| --- | --- | --- |
+| Meters aligned | 63, 76, 116 | 46, 55, 81 |
+| Meters copied | 67, 85, 135 | 53, 68, 3,217 |
+| Feeders aligned and copied | 140, 150, 168 | 3,228, 3,236, 3,261 |
+| Uploaded | 390, 504, 542 | 3,560, 3,724, 4,032 |
+| Saved | 607 | 4,091 |
+| Committed | 823 | 4,427 |
+| Store `GET`: median, slowest 1% | 15, 246 | 73, 3,059 |
+
+The workers were 78% idle in that steady phase, and the upload was its longest step: 200 requests at once, with a median of 219 ms. Three workers' logs are missing from these figures.
+
+### What stands in the way
+
+- **A frozen store server is worse than in the third series.** A task that needs one block of the frozen pair waits 3 s for MinIO, and the checkpoint waits for that task. The lag showed two or three such waits in succession.
+  That needs a cache that is not full. Here each freeze came two minutes after the start or 17 s after a move. The refill is now slower and fewer reads are hedged, which may have added to it; that was not isolated.
+- **An upgrade is serial.** In the two that missed, the next version's first trigger came 3.6 and 3.4 s after the savepoint's, against 2.1 s in the one that did not. Their restores took 1.4 and 0.5 s, and their fences 0.9 and 1.0 s.
+  The store was not the limit: its slowest read took under 0.5 s. `weir upgrade` took 14 to 21 s, and the verification ended about 100 s after the switch.
+- **The close** was not examined. The verification of the previous upgrade was still running in the second and the third.
