@@ -165,7 +165,7 @@ The workers were 78% idle in that steady phase, and the upload was its longest s
 ### What stands in the way
 
 - **A frozen store server is worse than in the third series.** A task that needs one block of the frozen pair waits 3 s for MinIO, and the checkpoint waits for that task. The lag showed two or three such waits in succession.
-  That needs a cache that is not full. Here each freeze came two minutes after the start or 17 s after a move. The refill is now slower and fewer reads are hedged, which may have added to it; that was not isolated.
+  That needs a cache that is not full. Here each freeze came about 14 s after a slow worker's tasks had moved, the first while all caches filled, and the others during a verification. The refill is now slower and fewer reads are hedged, which may have added to it; that was not isolated.
 - **An upgrade is serial.** In the two that missed, the next version's first trigger came 3.6 and 3.4 s after the savepoint's, against 2.1 s in the one that did not. Their restores took 1.4 and 0.5 s, and their fences 0.9 and 1.0 s.
   The store was not the limit: its slowest read took under 0.5 s. `weir upgrade` took 14 to 21 s, and the verification ended about 100 s after the switch.
 - **The close** was not examined. The verification of the previous upgrade was still running in the second and the third.
