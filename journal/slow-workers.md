@@ -106,7 +106,10 @@ The first two cases exercise only rule 1, and the third only rule 2.
 
 The first old run of the third case had not caught up with its cold start when the pauses began. The four cases together used the same CPU time in both commits, within their spread.
 
-**The series was not repeated with the final rules,** which are stricter: 87% instead of 75%, no run-queue time, and a lag that stays high. These are single runs on shared cores:
+The final rules are stricter: 87% instead of 75%, no run-queue time, and a lag that stays high. At 252552d2 the first case lagged **6.0, 6.6 and 4.9 s**, in three verified runs side by side on 8 cores each, without the old version.
+The third lagged 12.0 s before any pause, for an unknown reason; a build ran on other cores. A job now also leaves a starved worker that another job has excluded. It used to wait for its own lag, 1.7 s longer in `SlowWorkerTest`.
+
+**The other cases were not repeated in series.** These are single runs on shared cores:
 
 - The first case was decided after 2.5 s. Its generator fell behind, so its lag is void.
 - The second, at 100,000 events/s, was decided after 3.2 s, with a worst lag of 5.9 s against a steady 3.1 s.
