@@ -82,3 +82,13 @@ The drain ran alone. `live` had 7 vCPUs, beside [the two failure loads](recovery
 
 **A live load processes 8 to 14% fewer events per CPU-second,** and the ranges are apart, although 0b59c3e9 waited longer for the host in two pairs. At bc513d5b the cost was 2 to 7%.
 The cause was not profiled. The failure loads' CPU time shows no such cost: 49, 52 and 44 s against 45, 52 and 44 s for the light one, and 106, 113 and 100 s against 98, 108 and 94 s for the heavy one.
+
+Four more series ran side by side on 8 vCPUs each, which lowers all figures. Each had the `live` command above and the three versions in turn, the newest first. All output was verified.
+
+| Version | Thousand events per CPU-second |
+| --- | --- |
+| 0b59c3e9 | 230, 213, 236, 216 |
+| bc513d5b | 200, 210, 207, 220 |
+| 252552d2 | 195, 189, 208, 193 |
+
+**The round as a whole costs 11 to 15%,** about half of it before the changes for lag. None of it has been won back.
