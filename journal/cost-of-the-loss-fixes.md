@@ -83,7 +83,7 @@ The drain ran alone. `live` had 7 vCPUs, beside [the two failure loads](recovery
 **A live load processes 8 to 14% fewer events per CPU-second,** and the ranges are apart, although 0b59c3e9 waited longer for the host in two pairs. At bc513d5b the cost was 2 to 7%.
 The cause was not profiled. The failure loads' CPU time shows no such cost: 49, 52 and 44 s against 45, 52 and 44 s for the light one, and 106, 113 and 100 s against 98, 108 and 94 s for the heavy one.
 
-Four more series ran side by side on 8 vCPUs each, which lowers all figures. Each had the `live` command above and the three versions in turn, the newest first. All output was verified.
+Four more series ran side by side on 8 vCPUs each of another machine. Its figures are lower: 252552d2 alone did 196, 193 and 202 there. Each had the `live` command above and the three versions in turn, the newest first. All output was verified.
 
 | Version | Thousand events per CPU-second |
 | --- | --- |
@@ -92,3 +92,4 @@ Four more series ran side by side on 8 vCPUs each, which lowers all figures. Eac
 | 252552d2 | 195, 189, 208, 193 |
 
 **The round as a whole costs 11 to 15%,** about half of it before the changes for lag. None of it has been won back.
+In 30 s, the engine's CPU time rose from 26.9 to 28.8 and 30.7 s. No thread dominates: the compilers, the collector, the control and network threads and the tasks each added 0.4 to 0.7 s. The median lag rose from 0.79 to 0.87 s.
